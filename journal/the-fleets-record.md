@@ -23,6 +23,6 @@ One node that an autoscaler had removed made `prefetch` wait 60 s and fail. Five
 - **Lifetimes are countdowns, and the lowest wins.** etcd's leases have no like in a directory or in Kubernetes. Dates would let one wrong clock end a rollout everywhere. The price is that time with no agent running does not count, and that a full etcd now refuses a cancellation.
 - **Each secret has its own line.** With one line, an agent with a wrong secret either destroys the record or fights over it. A rule that the higher claimed number may overwrite still let one misconfigured member lock out the rest.
 - **A copy goes only to a registry that names its former address.** That lets agents repair a backup at other URLs, and keeps a drill's changes out of the original. A second move, to a backup from before the first, loses the changes in between.
-- **A moved tag has its own key.** If the senior agent rewrote the declaration, one that had yet to hear of a later `apply` could undo it.
+- **A moved tag has its own key.** If an agent rewrote the declaration, one that had yet to hear of a later `apply` could undo it.
 - **A shared directory goes by renewals between machines, and by locks within one.** Many cluster file systems are mounted with local locks, where every other machine would look dead. No real one has been tried.
 - **An agent also goes by its driver's last report.** We first repaired only when a report changed. A restore within 50 ms of a write then left the report as it was, and the write was never put back: 22 runs of 48 on a busy machine.

@@ -116,6 +116,7 @@ impl Agent {
             cache.clone(),
             loader.clone(),
             order.clone(),
+            security.secret_count() > 0,
         ));
         let uses = loader.recorder.uses.clone();
         let manager =

@@ -165,6 +165,10 @@ impl Manager {
         model: &ModelRef,
         given: Instant,
     ) -> Result<Outcome, ManageError> {
+        if action == Action::Unpin && self.rollouts.keeps_pinned(model.digest) {
+            let cause = "it is declared with `pin = true`, and stays pinned until you `chainload apply` a file without that";
+            return Ok(Outcome::Failed(cause.into()));
+        }
         let mut in_order = None;
         if let Some((subject, wish)) = wish_of(action, model.digest) {
             in_order = self.order.turn(subject, wish, given).await;

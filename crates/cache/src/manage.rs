@@ -137,6 +137,23 @@ impl Manager {
 
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
+        self.pin_with(digest, move |list, name, now| list.command(digest, Some(name), now))
+    }
+
+    /// The same, but it is among [`Self::declared_pins`] unless [`Self::pin`] is called for it, before or after.
+    pub fn pin_as_declared(&self, digest: Digest) -> Result<(), ManageError> {
+        self.pin_with(digest, move |list, name, now| list.pin_as_declared(digest, name, now))
+    }
+
+    pub fn declared_pins(&self) -> Vec<Digest> {
+        self.pins.view.lock().list.declared_pins().collect()
+    }
+
+    fn pin_with(
+        &self,
+        digest: Digest,
+        edit: impl FnOnce(&mut List, String, Time) + Send + 'static,
+    ) -> Result<(), ManageError> {
         self.require_pins()?;
         if self.pins_are_volatile() && !self.pins.files.may_be_volatile {
             return Err(ManageError::StateIsVolatile(self.pins.files.list.clone()));
@@ -146,7 +163,7 @@ impl Manager {
         // First, or it might be evicted while the list is written.
         let model = ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         drop(ledger);
-        let written = self.change_pins(move |list, _, now| list.command(digest, Some(model.name), now));
+        let written = self.change_pins(move |list, _, now| edit(list, model.name, now));
         written.inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
     }
 

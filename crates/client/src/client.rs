@@ -504,12 +504,17 @@ impl Client {
     }
 
     fn ask_within(&self, timeout: Duration, request: Request) -> Result<Reply, Error> {
-        let deadline = self.deadline.into_iter().chain([Instant::now() + timeout]).min();
-        let mut connection = Connection::open(&self.socket, deadline)?;
+        let deadline = || self.deadline.into_iter().chain([Instant::now() + timeout]).min();
+        let mut connection = Connection::open(&self.socket, deadline())?;
+        let is_prefetch = matches!(request, Request::Prefetch { .. });
         let is_pin = matches!(request, Request::Pin { .. } | Request::Unpin { .. });
         connection.send(request)?;
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
-        match connection.receive(deadline).and_then(|reply| reply.ok_or_else(silent)) {
+        let mut reply = connection.receive(deadline());
+        while is_prefetch && matches!(reply, Ok(Some(Reply::Progress(_)))) {
+            reply = connection.receive(deadline());
+        }
+        match reply.and_then(|reply| reply.ok_or_else(silent)) {
             Err(Error::NoAgent { .. }) if is_pin => {
                 let cause = "the agent took the command and gave no answer, so it may or may not take effect; repeat it";
                 Err(Refusal::new(RefusalKind::OutcomeUnknown, cause).into())

@@ -27,12 +27,17 @@ const ORIGINS_AT_ONCE: usize = 16;
 impl Store {
     /// What a tag, or the URL of a source, stands for now. The source itself is not asked.
     pub async fn resolve_movable(&self, text: &str) -> Result<ModelRef, StoreError> {
+        Ok(self.last_move(text).await?.1)
+    }
+
+    /// The same, after the number of the move that made it so. Later moves have higher numbers.
+    pub async fn last_move(&self, text: &str) -> Result<(u64, ModelRef), StoreError> {
         if !is_source(text) {
-            return self.resolve(&text.parse()?).await;
+            return self.last_move_of_tag(&text.parse()?).await;
         }
         let url = canonical(text)?;
-        let (origin, mut models) = (Origin::new(self, &url), Vec::new());
-        for model in origin.models().await? {
+        let ((number, listed), mut models) = (Origin::new(self, &url).read().await?, Vec::new());
+        for model in listed {
             match retrying(|| self.record(&model)).await {
                 Err(StoreError::UnknownVersion(_)) => {} // It has been withdrawn.
                 Err(error) if !error.is_permanent() => return Err(error),
@@ -48,7 +53,7 @@ impl Store {
             Some(other) => {
                 Err(StoreError::Invalid(format!("{url} could be {other} or {last}; name one of them")))
             }
-            None => Ok(last),
+            None => Ok((number, last)),
         }
     }
 
@@ -129,7 +134,12 @@ impl<'a> Origin<'a> {
     }
 
     async fn models(&self) -> Result<Vec<ModelRef>, StoreError> {
-        let Some(known) = self.0.start().await? else { return Ok(Vec::new()) };
+        Ok(self.read().await?.1)
+    }
+
+    /// With the number of the last move.
+    async fn read(&self) -> Result<(u64, Vec<ModelRef>), StoreError> {
+        let Some(known) = self.0.start().await? else { return Ok(Default::default()) };
         Ok(self.0.last_from(known).await?.unwrap_or_default())
     }
 

@@ -97,8 +97,13 @@ impl Store {
         stream::iter(Vec::from_iter(files)).map(check).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
-    /// Like [`Self::check_files`], but it also fails if a file is in doubt.
-    pub async fn confirm_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
+    /// Like [`Self::check_files`], but it also fails if a file is in doubt. It calls `on_file` for each that it confirms.
+    pub async fn confirm_files(
+        &self,
+        model: &ModelRef,
+        manifest: &Manifest,
+        on_file: impl Fn(),
+    ) -> Result<(), StoreError> {
         let record = retrying(|| self.record(model)).await?;
         let confirm = |file: FileEntry| {
             let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
@@ -115,7 +120,12 @@ impl Store {
             }
         };
         let files = Vec::from_iter(manifest.files().iter().filter(|file| file.size > 0).cloned());
-        stream::iter(files).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).try_collect().await
+        stream::iter(files)
+            .map(confirm)
+            .buffer_unordered(CONFIRMATIONS_AT_ONCE)
+            .inspect(|_| on_file())
+            .try_collect()
+            .await
     }
 
     async fn confirm_file(&self, path: &str, size: u64) -> Result<(), StoreError> {

@@ -1,6 +1,9 @@
 //! Rollouts that last until the next `apply`, and that follow their tags.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use chainload_client::{
     AnyRef, Refusal, RefusalKind,
@@ -10,17 +13,25 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::Rollouts;
-use crate::wanted::{self, Wanted};
+use crate::wanted::{self, Sighting, Wanted};
 
-/// One agent of the fleet reads each declared tag this often.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(10);
+/// About this many agents of each domain read the tags each time, drawn afresh, so that none is relied on.
+const READERS: usize = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Rollouts {
     /// Changes nothing unless storage confirms every version.
     pub async fn apply(&self, models: Vec<Declaration>) -> Result<Vec<Rollout>, Refusal> {
-        let mut rollouts = Vec::new();
-        for Declaration { name, model, only, tier, targets, pin } in models {
+        let (mut rollouts, mut tags) = (Vec::new(), BTreeMap::<_, Sighting>::new());
+        for Declaration { name, mut model, only, tier, targets, pin } in models {
+            if is_movable(&name) {
+                let seen = self
+                    .look_at(&name)
+                    .await
+                    .map_err(|it| crate::refusal(&self.me, RefusalKind::Failed, &model, it))?;
+                model = tags.entry(name.clone()).or_insert(seen).1.clone();
+            }
             let (wish, ..) = self.check_wish(model, only, tier, targets).await?;
             if let Some(trouble) = self.check_published(&wish.model).await? {
                 let cause = format!("storage cannot confirm that it is published ({trouble})");
@@ -28,37 +39,53 @@ impl Rollouts {
             }
             rollouts.push(Rollout { declared: Some(name), pin, ..wish });
         }
-        let declared = self.registry.edit(|edit| wanted::declare(edit, &rollouts)).await;
-        declared.map_err(|error| {
+        let declared = self.registry.edit(|edit| wanted::declare(edit, &rollouts, &tags)).await;
+        let declared = declared.map_err(|error| {
             Refusal::new(crate::kind_of(&error), format_args!("apply needs the registry, but {error}"))
+        })?;
+        declared.map_err(|tag| {
+            let cause = "the fleet has seen a later move of it than this node's store has; use another node, or if the \
+                         store has been restored, first apply a file without it";
+            Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {cause}", self.me.node))
         })
     }
 
-    /// Only the fleet's most senior agent does this, so all nodes stage one version. Never returns.
+    /// Nodes stage what the record says, not what their own stores do, so all stage one version. Never returns.
     pub(super) async fn follow_tags(&self) {
         loop {
             sleep(BETWEEN_LOOKS).await;
-            let senior = self.registry.view().borrow().as_ref().and_then(|it| Some(it.seats.first()?.addr));
-            if senior != Some(self.me.addr) {
+            let members = self.registry.view().borrow().as_ref().map_or(0, |it| it.members.len());
+            if fastrand::usize(..members.max(1)) >= READERS {
                 continue;
             }
             let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of).unwrap_or_default();
-            for rollout in wanted.rollouts {
-                if let Some(Ok(AnyRef::Movable(tag))) = rollout.declared.as_deref().map(str::parse)
-                    && let Err(error) = self.follow_tag(&rollout, &tag).await
-                {
-                    warn!(%tag, %error, "cannot follow a declared tag; the fleet keeps its last version");
+            let names = wanted.rollouts.into_iter().filter_map(|it| it.declared);
+            for tag in BTreeSet::from_iter(names.filter(|it| is_movable(it))) {
+                if let Err(error) = self.follow_tag(&tag).await {
+                    warn!(%tag, %error, "cannot follow a declared tag; other nodes may");
                 }
             }
         }
     }
 
-    async fn follow_tag(&self, declared: &Rollout, tag: &str) -> anyhow::Result<()> {
-        let model = timeout(LOOKUP_TIMEOUT, self.store.resolve_movable(tag)).await??;
-        if model != declared.model {
-            self.registry.edit(|edit| wanted::move_tag(edit, declared, &model)).await?;
-            info!(%tag, model = %model.short(), "a declared tag has moved");
+    async fn follow_tag(&self, tag: &str) -> anyhow::Result<()> {
+        // First, so that a move in between does not make the store seem behind.
+        let wishes = self.registry.watch_wishes().borrow().clone().unwrap_or_default();
+        let seen = self.look_at(tag).await?;
+        anyhow::ensure!(!wanted::is_behind(tag, &seen, &wishes), "this node's store lacks its latest move");
+        if wanted::is_ahead(tag, &seen, &wishes) {
+            self.registry.edit(|edit| wanted::move_tag(edit, tag, seen.clone())).await?;
+            info!(%tag, model = %seen.1.short(), "a declared tag has moved");
         }
         Ok(())
     }
+
+    async fn look_at(&self, tag: &str) -> anyhow::Result<Sighting> {
+        let seen = timeout(LOOKUP_TIMEOUT, self.store.last_move(tag)).await;
+        Ok(seen.map_err(|_| anyhow::anyhow!("the store does not answer"))??)
+    }
+}
+
+fn is_movable(name: &str) -> bool {
+    matches!(name.parse(), Ok(AnyRef::Movable(_)))
 }

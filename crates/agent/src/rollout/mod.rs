@@ -3,6 +3,7 @@
 //! A restart forgets what was tried, so every live rollout is tried again.
 
 mod declared;
+mod pins;
 mod plan;
 mod standing;
 mod start;
@@ -26,7 +27,7 @@ use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, Semaphore, watch},
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -65,6 +66,10 @@ pub struct Rollouts {
     /// Something that the plan rests on has been learnt.
     news: Notify,
     searches: Arc<Semaphore>,
+    /// Only from a record that no stranger can write.
+    may_pin: bool,
+    /// Those of ours that are to be pinned. `None` until the record is known.
+    to_pin: watch::Sender<Option<Vec<Arc<Ours>>>>,
 }
 
 struct Ours {
@@ -83,7 +88,9 @@ impl Rollouts {
         cache: Cache,
         loader: Arc<Loader>,
         order: Order,
+        has_secret: bool,
     ) -> Self {
+        let may_pin = has_secret || !registry.is_shared();
         let searches = Arc::new(Semaphore::new(SEARCH_BURST));
         Self {
             me,
@@ -95,6 +102,8 @@ impl Rollouts {
             ours: Mutex::default(),
             news: Notify::new(),
             searches,
+            may_pin,
+            to_pin: watch::Sender::new(None),
         }
     }
 
@@ -138,11 +147,12 @@ impl Rollouts {
 
     /// Makes the cache follow the plan. Never returns.
     pub async fn follow(self: &Arc<Self>) {
-        tokio::join!(self.follow_the_plan(), self.follow_tags());
+        tokio::join!(self.follow_the_plan(), self.follow_tags(), self.follow_pins());
     }
 
     async fn follow_the_plan(self: &Arc<Self>) {
         let (mut changes, mut tasks) = (self.registry.watch_wishes(), HashMap::new());
+        let mut is_known = false;
         changes.mark_changed();
         loop {
             let has_any = !self.ours.lock().is_empty();
@@ -150,10 +160,15 @@ impl Rollouts {
                 changed = changes.changed() => {
                     changed.expect("the agent keeps its registry");
                     let wanted = changes.borrow_and_update().as_ref().map(Wanted::of);
+                    is_known = wanted.is_some();
                     self.take_up(wanted.unwrap_or_default());
                 }
                 () = self.news.notified() => {}
                 () = sleep(BETWEEN_PLANS), if has_any => {}
+            }
+            if is_known {
+                let ours = self.ours.lock().clone();
+                self.plan_pins(&ours);
             }
             let mut earlier = std::mem::take(&mut tasks);
             for ours in self.replan() {
@@ -211,6 +226,7 @@ impl Rollouts {
     }
 
     /// A declared version that was displaced comes back once that evicts nothing, so it never fights a reader.
+    /// One that is to be pinned need not wait, as the pin ends the fight.
     fn bring_one_back(&self, ours: &[Arc<Ours>]) {
         if ours.iter().all(|it| it.rollout.declared.is_none()) {
             return;
@@ -218,7 +234,9 @@ impl Rollouts {
         let (standings, usage) = (self.standings(ours), self.cache.manage().usage());
         let granules = self.cache.manage().capacity().granules;
         let is_due = |it: &Standing| {
-            it.rollout.declared.is_some() && it.is_displaced() && it.has_room(&usage, granules)
+            it.rollout.declared.is_some()
+                && it.is_displaced()
+                && (it.is_to_be_pinned() || it.has_room(&usage, granules))
         };
         if let Some(place) = standings.iter().position(is_due) {
             ours[place].state.lock().outcome = None;

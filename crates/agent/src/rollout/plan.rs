@@ -96,6 +96,32 @@ pub fn plan(newest_first: &[Want], caps: Caps) -> Vec<Step> {
     newest_first.iter().enumerate().map(step).collect()
 }
 
+/// For each declaration, in the file's order: a higher one that has yet to arrive, and may need its room.
+///
+/// Each comes with the most that its bookkeeping may take. Too much costs a pin only until the higher has arrived.
+pub fn in_the_way(declared: &[(Want, u64)], caps: Caps) -> Vec<Option<usize>> {
+    let as_if_loading = declared.iter().map(|&(want, slack)| {
+        let cap_bytes = match want.tier {
+            Some(Tier::Accel) => caps.accel_bytes,
+            Some(Tier::Ram) => caps.ram_bytes,
+            Some(Tier::Disk) => caps.disk_bytes,
+            None => caps.accel_bytes.saturating_add(caps.ram_bytes),
+        };
+        let total_bytes = want.total_bytes.saturating_add(slack).min(cap_bytes).max(want.total_bytes);
+        let attempt = if want.is_whole { Attempt::Unfinished } else { want.attempt };
+        Want { total_bytes, attempt, is_whole: false, is_loading: true, ..want }
+    });
+    let steps = plan(&Vec::from_iter(as_if_loading), caps);
+    let is_for_disk = |place: usize| declared[place].0.tier == Some(Tier::Disk);
+    let awaited = |place: usize| {
+        (0..place).find(|&it| {
+            steps[it].is_in_plan() && !declared[it].0.is_whole && is_for_disk(it) == is_for_disk(place)
+        })
+    };
+    let judge = |(place, step): (usize, &Step)| matches!(step, Step::Yield(_)).then(|| awaited(place))?;
+    steps.iter().enumerate().map(judge).collect()
+}
+
 impl Step {
     pub fn is_in_plan(self) -> bool {
         matches!(self, Self::Stage | Self::Queue | Self::Keep)

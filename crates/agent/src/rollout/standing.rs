@@ -44,6 +44,10 @@ pub struct State {
     pub yields_to: Option<ModelRef>,
     /// Its last attempt failed for a cause that may pass.
     pub retry: Option<Retry>,
+    /// What came of the last try to pin it, if it is declared so.
+    pub pin: Option<Result<(), Refusal>>,
+    /// A higher declaration that its pin could keep out, and so it has none.
+    pub keeps_out: Option<ModelRef>,
 }
 
 #[derive(Clone)]
@@ -106,6 +110,16 @@ impl<'a> Standing<'a> {
         let failed =
             |cause: &str| Staging::Failed(refusal(me, RefusalKind::Failed, &self.rollout.model, cause));
         match (&self.state.outcome, &self.state.yields_to) {
+            (Some(Ok(())), _) if self.rollout.pin => match (&self.state.keeps_out, &self.state.pin) {
+                (Some(higher), _) => {
+                    failed(&format!("it may not fit beside {}, which is declared above it", higher.short()))
+                }
+                (None, Some(Err(refusal))) => Staging::Failed(refusal.clone()),
+                (None, Some(Ok(()))) if self.is_whole() && self.copy.iter().all(|it| it.pinned) => {
+                    Staging::Staged
+                }
+                (None, _) => Staging::Running,
+            },
             (Some(Ok(())), _) if self.is_whole() => Staging::Staged,
             (Some(Ok(())), _) if self.rollout.declared.is_some() => {
                 failed("it has been displaced, and comes back once there is room; pin it to keep it")
@@ -123,6 +137,17 @@ impl<'a> Standing<'a> {
 
     pub fn is_displaced(&self) -> bool {
         matches!(self.state.outcome, Some(Ok(()))) && !self.is_whole()
+    }
+
+    /// Whether it is owed its room, whatever readers have left there.
+    pub fn is_to_be_pinned(&self) -> bool {
+        self.rollout.pin && self.state.keeps_out.is_none() && !matches!(self.state.pin, Some(Err(_)))
+    }
+
+    /// The most that it may take beyond its bytes.
+    pub fn slack(&self, granules: [u64; 3]) -> u64 {
+        let per_file = granules.into_iter().max().unwrap_or(0) + SLACK_PER_FILE;
+        self.state.part.as_ref().map_or(0, |(manifest, _)| (manifest.files().len() as u64 + 1) * per_file)
     }
 
     pub fn want(&self) -> Want<'_> {
@@ -147,9 +172,8 @@ impl<'a> Standing<'a> {
 
     /// Whether it evicts nothing, whichever tier the cache chooses: each is empty, or has room for all the rest.
     pub fn has_room(&self, usage: &[TierUsage], granules: [u64; 3]) -> bool {
-        let Some((manifest, part)) = &self.state.part else { return false };
-        let slack = granules.into_iter().max().unwrap_or(0) + SLACK_PER_FILE;
-        let bytes = part.bytes().saturating_add((manifest.files().len() as u64 + 1) * slack);
+        let Some((_, part)) = &self.state.part else { return false };
+        let bytes = part.bytes().saturating_add(self.slack(granules));
         let is_its = |tier| self.rollout.tier.map_or(tier != Tier::Disk, |it| it == tier);
         usage.iter().filter(|it| is_its(it.tier) && it.used_bytes > 0).all(|usage| {
             // What the copy holds may be of another part.

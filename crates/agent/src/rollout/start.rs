@@ -14,7 +14,7 @@ use chainload_client::{
 use chainload_model::{Manifest, Part, Selection};
 use chainload_registry::RegistryError;
 use chainload_store::StoreError;
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 
 use super::Rollouts;
 use crate::{
@@ -26,12 +26,11 @@ use crate::{
     wanted::{self, Verb, Wanted},
 };
 
-/// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(25);
-/// From the request. The files are looked for beside the survey, and for at least as long.
-const FILES_DEADLINE: Duration = Duration::from_secs(90);
+/// For the next file. All of them may take much longer.
+const FILE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Rollouts {
     pub async fn start(
@@ -43,7 +42,6 @@ impl Rollouts {
         lifetime_seconds: u64,
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
-        let asked = Instant::now();
         let (mut wish, manifest, part) = self.check_wish(model, only, tier, targets).await?;
         wish.expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
         let storage_trouble = self.check_published(&wish.model).await?;
@@ -53,7 +51,7 @@ impl Rollouts {
             return Ok(started);
         }
         if let Err((kind, why)) =
-            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor, asked).await
+            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor).await
         {
             let cause = format!(
                 "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
@@ -121,7 +119,6 @@ impl Rollouts {
         part: Arc<Part>,
         storage_trouble: &Option<String>,
         surveyor: &Surveyor,
-        asked: Instant,
     ) -> Result<(), (RefusalKind, String)> {
         if let Some(trouble) = storage_trouble {
             return Err((
@@ -129,14 +126,15 @@ impl Rollouts {
                 format!("storage cannot confirm that it is published ({trouble})"),
             ));
         }
-        let time_left = FILES_DEADLINE.saturating_sub(asked.elapsed()).max(SURVEY_TIMEOUT);
+        let progress = Notify::new();
+        let files = self.store.confirm_files(&new.model, manifest, || progress.notify_one());
         let (files, fleet) = tokio::join!(
-            timeout(time_left, self.store.confirm_files(&new.model, manifest)),
+            unless_stalled(files, &progress, FILE_TIMEOUT),
             timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
         let too_slow =
-            |_| (RefusalKind::Failed, "storage has not confirmed in time that it has every file".into());
-        if let Err(loss) = files.map_err(too_slow)? {
+            || (RefusalKind::Failed, "storage has not confirmed in time that it has every file".into());
+        if let Err(loss) = files.ok_or_else(too_slow)? {
             let is_lost = loss.is_not_found() || matches!(loss, StoreError::Shrunk(_));
             return Err((
                 if is_lost { RefusalKind::BadSource } else { RefusalKind::Failed },
@@ -196,6 +194,19 @@ impl Rollouts {
     }
 }
 
+/// `None` once `work` has shown no `progress` for this long.
+async fn unless_stalled<T>(
+    work: impl Future<Output = T>,
+    progress: &Notify,
+    patience: Duration,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        outcome = work => Some(outcome),
+        () = async { while timeout(patience, progress.notified()).await.is_ok() {} } => None,
+    }
+}
+
 /// A peer's numbers are bounded, so that no sum of them overflows.
 fn capacity(node: &NodeStatus) -> Capacity {
     let cap = |tier| node.tiers.iter().find(|it| it.tier == tier).map_or(0, |it| it.cap_bytes.min(1 << 60));
@@ -205,4 +216,19 @@ fn capacity(node: &NodeStatus) -> Capacity {
 
 fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn files_may_take_any_time_in_all_but_not_between_two() {
+    for (pause, outcome) in [(FILE_TIMEOUT / 2, Some(())), (FILE_TIMEOUT * 2, None)] {
+        let progress = Notify::new();
+        let files = async {
+            for _ in 0..100 {
+                progress.notify_one();
+                tokio::time::sleep(pause).await;
+            }
+        };
+        assert_eq!(unless_stalled(files, &progress, FILE_TIMEOUT).await, outcome);
+    }
 }

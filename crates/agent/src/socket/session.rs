@@ -47,6 +47,8 @@ const MAX_NAME_BYTES: usize = 512;
 /// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
+/// Inside the 120 s for which a client awaits a reply.
+const LONG_COMMAND: Duration = Duration::from_secs(90);
 
 type Requests<'a> = FramedRead<ReadHalf<'a>, Lines<'a>>;
 type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
@@ -227,7 +229,7 @@ impl Session<'_> {
             Request::Prefetch { model, tier, targets, lifetime_seconds, only } => {
                 let start =
                     agent.rollouts.start(model, only, tier, targets, lifetime_seconds, &agent.surveyor);
-                return Ok(Some(Reply::Rollout(self.obey(start).await??)));
+                return Ok(Some(Reply::Rollout(self.obey_at_length(start).await??)));
             }
             Request::Apply { models } => {
                 return Ok(Some(Reply::Applied {
@@ -270,6 +272,18 @@ impl Session<'_> {
             command.as_mut().poll(context).map(Ok)
         })
         .await
+    }
+
+    /// For a command that bounds its own waits, but not their sum. Its client is told that it still runs.
+    async fn obey_at_length<T>(&mut self, command: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut command = pin!(command);
+        loop {
+            if let Ok(outcome) = timeout(LONG_COMMAND, self.obey(&mut command)).await {
+                return outcome;
+            }
+            let progress = Progress { waiting_for: Some("storage".into()), ..Progress::default() };
+            send(&mut self.replies, &Reply::Progress(progress)).await?;
+        }
     }
 
     /// Reports on `work` until it ends. `None` if the client goes first, or only ceases to send.

@@ -88,14 +88,6 @@ impl Wanted {
                 is_declared: false,
             });
         }
-        for it in rollouts.iter().filter(|it| it.pin) {
-            duties.push(Duty {
-                action: Action::Pin,
-                model: it.model.clone(),
-                number: it.number,
-                is_declared: true,
-            });
-        }
         duties.sort_by_key(|it| std::cmp::Reverse(it.number));
         let (mut seen, mut pinned_since) = (HashSet::new(), HashSet::new());
         duties.retain(|it| {

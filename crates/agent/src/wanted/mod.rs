@@ -4,7 +4,7 @@
 //! rollout/HASH    a rollout: one for each model name, tier and set of targets
 //! order/HASH      the last pin or unpin, eviction or cancellation, for one version and set of targets
 //! declared        the rollouts of the last `apply`
-//! tag/NAME        where a declared tag has moved since
+//! tag/NAME        the latest move of a declared tag that any node has seen
 //! ```
 
 pub mod duties;
@@ -13,7 +13,7 @@ mod tests;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     time::Duration,
 };
 
@@ -30,7 +30,7 @@ const DECLARED: &str = "declared";
 /// Of the orders that only absent nodes still need. They take about 70 kB.
 const MOST_SPENT: usize = 256;
 
-/// Each list has the newest first.
+/// Each list has the newest first. Declared rollouts keep the place and order of their `apply`.
 #[derive(Default)]
 pub struct Wanted {
     pub rollouts: Vec<Rollout>,
@@ -58,8 +58,24 @@ pub enum Verb {
 #[derive(Serialize, Deserialize)]
 struct Moved {
     model: ModelRef,
+    /// Of the edit since which it names this version.
     number: u64,
+    /// The store's own number for the move.
+    in_store: u64,
 }
+
+impl Moved {
+    fn of(name: &str, wishes: &Wishes) -> Option<Self> {
+        Self::deserialize(wishes.get(&format!("tag/{name}"))?).ok()
+    }
+
+    fn put(&self, name: &str, edit: &mut Edit) {
+        edit.put(format!("tag/{name}"), json!(self), None);
+    }
+}
+
+/// What one node's store says of a tag: the number of its last move, and its version.
+pub type Sighting = (u64, ModelRef);
 
 impl Wanted {
     /// What does not parse is passed over.
@@ -81,19 +97,16 @@ impl Wanted {
         let mut keys = HashSet::new();
         rollouts.retain(|it| keys.insert(key_of(it)));
         let declared = wishes.get(DECLARED).and_then(|it| Vec::<Rollout>::deserialize(it).ok());
-        rollouts.extend(declared.into_iter().flatten().map(|it| follow_tag(it, wishes)));
+        rollouts.extend(declared.into_iter().flatten());
         rollouts.sort_by_key(|it| Reverse(it.number));
-        Self { rollouts, orders }
+        Self { rollouts: rollouts.into_iter().map(|it| follow_tag(it, wishes)).collect(), orders }
     }
 }
 
 fn follow_tag(declared: Rollout, wishes: &Wishes) -> Rollout {
-    let moved = declared
-        .declared
-        .as_ref()
-        .and_then(|name| Moved::deserialize(wishes.get(&format!("tag/{name}"))?).ok());
+    let moved = declared.declared.as_ref().and_then(|name| Moved::of(name, wishes));
     match moved.filter(|it| it.number > declared.number) {
-        Some(Moved { model, number }) => {
+        Some(Moved { model, number, .. }) => {
             Rollout { id: format!("{}-{number}", declared.id), model, number, ..declared }
         }
         None => declared,
@@ -118,20 +131,39 @@ pub fn start(edit: &mut Edit, wish: &Rollout, lifetime: Duration, may_replace: b
     Some(started)
 }
 
-/// Replaces all that was declared.
-pub fn declare(edit: &mut Edit, rollouts: &[Rollout]) -> Vec<Rollout> {
-    let tags = Vec::from_iter(edit.wishes.keys().filter(|it| it.starts_with("tag/")).cloned());
-    tags.into_iter().for_each(|key| edit.end(key));
+/// Replaces all that was declared. Does nothing, and fails with a tag's name, if the fleet has seen a later move of it.
+pub fn declare(
+    edit: &mut Edit,
+    rollouts: &[Rollout],
+    tags: &BTreeMap<String, Sighting>,
+) -> Result<Vec<Rollout>, String> {
+    if let Some((name, _)) = tags.iter().find(|(name, seen)| is_behind(name, seen, &edit.wishes)) {
+        return Err(name.clone());
+    }
+    let earlier = Vec::from_iter(edit.wishes.keys().filter(|it| it.starts_with("tag/")).cloned());
+    earlier.into_iter().for_each(|key| edit.end(key));
+    for (name, (in_store, model)) in tags.clone() {
+        Moved { model, number: edit.number, in_store }.put(&name, edit);
+    }
     let rollouts = Vec::from_iter(rollouts.iter().map(|it| Rollout { number: edit.number, ..it.clone() }));
     edit.put(DECLARED.into(), json!(rollouts), None);
-    rollouts
+    Ok(rollouts)
 }
 
-/// Under a key of its own, so that an agent that has yet to hear of a later `apply` cannot undo that.
-pub fn move_tag(edit: &mut Edit, declared: &Rollout, model: &ModelRef) {
-    let stands = Wanted::of(&edit.wishes).rollouts.iter().any(|it| it.id == declared.id);
-    if let Some(name) = declared.declared.as_ref().filter(|_| stands) {
-        edit.put(format!("tag/{name}"), json!(Moved { model: model.clone(), number: edit.number }), None);
+pub fn is_behind(name: &str, (in_store, _): &Sighting, wishes: &Wishes) -> bool {
+    Moved::of(name, wishes).is_some_and(|it| *in_store < it.in_store)
+}
+
+pub fn is_ahead(name: &str, (in_store, _): &Sighting, wishes: &Wishes) -> bool {
+    Moved::of(name, wishes).is_some_and(|it| *in_store > it.in_store)
+}
+
+/// Any node may raise a tag, and none may lower it. It has a key of its own, so that an agent that has yet to hear of a
+/// later `apply` cannot undo that.
+pub fn move_tag(edit: &mut Edit, name: &str, (in_store, model): Sighting) {
+    if let Some(last) = Moved::of(name, &edit.wishes).filter(|it| in_store > it.in_store) {
+        let number = if model == last.model { last.number } else { edit.number };
+        Moved { model, number, in_store }.put(name, edit);
     }
 }
 

@@ -174,28 +174,6 @@ proptest! {
 }
 
 #[test]
-fn a_declared_pin_follows_its_tag_and_ends_with_its_declaration_unless_it_was_there_before() {
-    for was_pinned in [false, true] {
-        let (mut record, mut node) =
-            (Record::default(), Node { is_cached: true, is_pinned: was_pinned, ..Node::default() });
-        record.edit(|it| {
-            _ = declare(it, &[Rollout { declared: Some("m:prod".into()), pin: true, ..rollout(0, 0) }])
-        });
-        let first = record.wanted().rollouts.remove(0);
-        for (version, is_pinned) in [(0, true), (1, was_pinned), (0, true)] {
-            let declared = record.wanted().rollouts.remove(0);
-            record.edit(|it| move_tag(it, &declared, &model(version)));
-            node.settle(&record);
-            assert_eq!((&record.wanted().rollouts[0].model, node.is_pinned), (&model(version), is_pinned));
-        }
-        record.edit(|it| _ = declare(it, &[]));
-        record.edit(|it| move_tag(it, &first, &model(1)));
-        node.settle(&record);
-        assert_eq!((record.wanted().rollouts.len(), node.is_pinned), (0, was_pinned));
-    }
-}
-
-#[test]
 fn a_local_pin_outlasts_an_earlier_order_that_is_heard_only_afterwards() {
     let (mut record, mut node) =
         (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
@@ -282,4 +260,30 @@ fn keys_never_change_and_ignore_order_and_a_sites_slash() {
         [["z/", "y"], ["y", "z"]].map(|it| key_of(&to(it))),
         [(); 2].map(|()| format!("rollout/{}", &hash[..32]))
     );
+}
+
+proptest! {
+    /// Each step is by a node whose store has got as far as one of the tag's moves.
+    #[test]
+    fn a_declared_tag_names_the_latest_move_that_any_node_has_seen_and_keeps_its_place_in_the_file(
+        moves in vec(0..3u8, 8),
+        steps in vec((0..8usize, prop::bool::weighted(0.2)), 0..20),
+    ) {
+        let (mut record, mut latest) = (Record::default(), 0);
+        for (step, is_apply) in [(0, true)].into_iter().chain(steps) {
+            let (seen, before) = ((step as u64, model(moves[step])), record.wanted().rollouts);
+            let file = [rollout(9, 0), Rollout { declared: Some("m:prod".into()), ..rollout(moves[step], 0) }];
+            record.edit(|it| match is_apply {
+                true => assert_eq!(declare(it, &file, &[("m:prod".into(), seen)].into()).is_ok(), step >= latest),
+                false => move_tag(it, "m:prod", seen),
+            });
+            latest = latest.max(step);
+            let now = record.wanted().rollouts;
+            prop_assert_eq!([&now[0].model, &now[1].model], [&model(9), &model(moves[latest])]);
+            prop_assert!(is_apply || (before[1].id == now[1].id) == (before[1].model == now[1].model));
+        }
+        record.edit(|it| _ = declare(it, &[], &BTreeMap::new()));
+        record.edit(|it| move_tag(it, "m:prod", (99, model(0))));
+        prop_assert_eq!(record.wishes.len(), 1);
+    }
 }

@@ -28,6 +28,9 @@ pub(crate) struct List {
     clock: Time,
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
+    /// The times of the pins that only a declaration has asked for. Any later command for the version ends that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    declared: BTreeMap<Digest, Time>,
     evictions: BTreeMap<Digest, Time>,
     /// Of each evicted version, the copies with lower ids than this are older, in whatever folder they turn up.
     #[serde(default)]
@@ -76,6 +79,21 @@ impl List {
         self.commands.get(&digest).is_some_and(|(_, name)| name.is_some())
     }
 
+    pub fn declared_pins(&self) -> impl Iterator<Item = Digest> {
+        let stands = |(digest, at): &(&Digest, &Time)| {
+            self.commands.get(digest).is_some_and(|it| it.0 == **at && it.1.is_some())
+        };
+        self.declared.iter().filter(stands).map(|it| *it.0)
+    }
+
+    /// Leaves a pin that is there already as it is.
+    pub fn pin_as_declared(&mut self, digest: Digest, name: String, now: Time) {
+        if !self.has_pin(digest) {
+            self.command(digest, Some(name), now);
+            self.declared.insert(digest, self.clock);
+        }
+    }
+
     pub fn join(&mut self, mut other: Self) {
         if self.unpins_from < other.unpins_from {
             std::mem::swap(self, &mut other);
@@ -83,6 +101,7 @@ impl List {
         // A pin so old that this copy lacks it has been undone.
         other.commands.retain(|_, (at, _)| other.began != self.began || *at >= self.unpins_from);
         keep_later(&mut self.commands, other.commands);
+        keep_later(&mut self.declared, other.declared);
         keep_later(&mut self.evictions, other.evictions);
         keep_later(&mut self.evicted_ids, other.evicted_ids);
         keep_later(&mut self.folders, other.folders);
@@ -157,6 +176,7 @@ impl List {
         self.evictions_from =
             start_of_last(MOST_KEPT, self.evictions.values().copied()).max(self.evictions_from);
         self.commands.retain(|_, (at, name)| name.is_some() || *at >= self.unpins_from);
+        self.declared.retain(|digest, at| self.commands.get(digest).is_some_and(|it| it.0 == *at));
         self.evictions.retain(|_, at| *at >= self.evictions_from);
         self.evicted_ids.retain(|digest, _| self.evictions.contains_key(digest));
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);

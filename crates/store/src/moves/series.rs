@@ -42,17 +42,17 @@ impl<'a, V: Value> Series<'a, V> {
         retrying(|| self.files.write_at(&self.files.head, format!("{number}\n"))).await
     }
 
-    /// What the last move set, given that move `known` was made.
-    pub async fn last_from(&self, known: u64) -> Result<Option<V>, StoreError> {
+    /// The number of the last move and what it set, given that move `known` was made.
+    pub async fn last_from(&self, known: u64) -> Result<Option<(u64, V)>, StoreError> {
         match self.last_above(known).await? {
             None if known > 0 => {
                 let path = self.files.path(known);
                 self.read(&path, |text| V::decode(text.trim()))
                     .await?
                     .ok_or(StoreError::Missing(path))
-                    .map(Some)
+                    .map(|value| Some((known, value)))
             }
-            last => Ok(last.map(|it| it.value)),
+            last => Ok(last.map(|it| (it.number, it.value))),
         }
     }
 

@@ -44,7 +44,7 @@ impl Store {
     pub async fn tag_back(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
         self.objects()?;
         let pointer = Pointer::of(tag, self);
-        let now = pointer.digest().await?;
+        let (_, now) = pointer.read().await?;
         let other = |changes: &[(Option<Digest>, u64)]| {
             changes.iter().filter_map(|it| it.0).find(|&it| Some(it) != now)
         };
@@ -82,9 +82,13 @@ impl Store {
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
-        match Box::pin(Pointer::of(tag, self).digest()).await? {
-            Some(digest) => Ok(tag.version(digest)),
-            None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
+        Ok(self.last_move_of_tag(tag).await?.1)
+    }
+
+    pub(crate) async fn last_move_of_tag(&self, tag: &Tag) -> Result<(u64, ModelRef), StoreError> {
+        match Box::pin(Pointer::of(tag, self).read()).await? {
+            (number, Some(digest)) => Ok((number, tag.version(digest))),
+            (_, None) => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
         }
     }
 }

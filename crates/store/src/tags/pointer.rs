@@ -35,18 +35,19 @@ impl<'a> Pointer<'a> {
         Self { tag, series: tag.series(store, tag.moves_path()), old: OldTag::of(tag, store) }
     }
 
-    pub async fn digest(&self) -> Result<Option<Digest>, StoreError> {
+    /// With the number of its last move, which is 0 for an old tag.
+    pub async fn read(&self) -> Result<(u64, Option<Digest>), StoreError> {
         let last = async || self.last(self.start().await?).await;
-        let Setting { digest, replaces, .. } = match last().await? {
+        let (number, Setting { digest, replaces, .. }) = match last().await? {
             Some(setting) => setting,
             None => match self.old.digest().await {
                 // The first move may have been made meanwhile, and have stopped the old tag's readers.
                 Err(error @ StoreError::Invalid(_)) => last().await?.ok_or(error)?,
-                old => return old,
+                old => return Ok((0, old?)),
             },
         };
         if self.old.fingerprint().await? == replaces {
-            return Ok(digest);
+            return Ok((number, digest));
         }
         Err(StoreError::Invalid(format!(
             "the tag {} is in doubt: `chainload tag` last set it to {}, but {} has since been changed by hand or by \
@@ -173,7 +174,7 @@ impl<'a> Pointer<'a> {
         }
     }
 
-    async fn last(&self, known: u64) -> Result<Option<Setting>, StoreError> {
+    async fn last(&self, known: u64) -> Result<Option<(u64, Setting)>, StoreError> {
         match self.series.last_from(known).await {
             // That is no proof that the tag is absent.
             Err(StoreError::Missing(path)) => Err(self.tag.damaged(format!("{path} is missing"))),

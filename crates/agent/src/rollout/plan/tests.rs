@@ -275,3 +275,33 @@ fn parts_of_one_version_take_the_room_of_their_union() {
     });
     assert_eq!(plan(&wants, CAPS), [Step::Stage, Step::Yield(0), Step::Stage, Step::Yield(0), Step::Stage]);
 }
+
+proptest! {
+    #[test]
+    fn pins_keep_no_higher_declaration_out_and_none_is_lost_for_nothing(
+        declared in prop::collection::vec((0..SIZES.len(), any::<bool>()), 0..6),
+    ) {
+        let copy = |place: usize| (digest(declared[place].0), false);
+        let is_whole = |version| declared.iter().any(|it| *it == (version, true));
+        let wants = declared.iter().map(|&(it, _)| (Want { is_whole: is_whole(it), ..want(it, None, SIZES[it]) }, 0));
+        let wants = Vec::from_iter(wants);
+        let mut winners = Vec::new();
+        for (place, higher) in in_the_way(&wants, CAPS).into_iter().enumerate() {
+            if fit(winners.iter().chain([&place]).map(|&it| copy(it))) {
+                winners.push(place);
+                prop_assert_eq!(higher, None, "a fresh node would have it");
+            } else if fit([copy(place)]) && winners.iter().any(|&it| !wants[it].0.is_whole) {
+                prop_assert!(higher.is_some_and(|it| it < place && !wants[it].0.is_whole));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pin_gives_way_where_only_bookkeeping_may_not_fit_but_just_until_the_higher_has_arrived() {
+    for (is_whole, higher) in [(false, Some(0)), (true, None)] {
+        let wants =
+            [(Want { is_whole, ..want(0, None, 5) }, 1), (Want { is_whole: true, ..want(1, None, 5) }, 1)];
+        assert_eq!(in_the_way(&wants, CAPS), [None, higher]);
+    }
+}

@@ -11,7 +11,7 @@ use crate::{
 fn apply(cluster: &Cluster, text: &str) -> Result<(i32, String)> {
     let file = cluster.log_dir.join("models.toml");
     std::fs::write(&file, text)?;
-    outcome(cluster, 0, &["apply", file.to_str().unwrap()])
+    outcome(cluster, 0, &["apply", file.to_str().unwrap(), "--timeout=60"])
 }
 
 fn gauge(cluster: &Cluster, state: &str) -> String {
@@ -58,10 +58,7 @@ fn a_declared_tag_is_staged_pinned_and_followed_on_old_and_new_nodes_until_it_is
 
 #[test]
 fn a_declared_version_that_a_reader_displaces_is_missing_until_there_is_room_again() -> Result<()> {
-    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
-    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
-    let [declared, other] =
-        ["declared", "other"].map(|name| cluster.publish(name, Shape::of(2_000_000)).unwrap());
+    let (cluster, [declared, other]) = tight_node()?;
     assert_eq!(apply(&cluster, &format!("[[models]]\nmodel = '{}'", declared.reference))?.0, 0);
     assert_eq!(["ready", "missing"].map(|it| gauge(&cluster, it)), ["1", "0"]);
     let reader = cluster.load(0, &other)?;
@@ -91,5 +88,88 @@ fn a_withdrawal_waits_for_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_n
     drop(reader);
     wait_until("it goes", || cached(&cluster, 0, &model).is_null())?;
     assert!(printed(&cluster, 0, &["prefetch", &model.reference])?.contains("staged on 2 of 2"));
+    Ok(())
+}
+
+fn pinned(models: &[&Model]) -> String {
+    models.iter().map(|it| format!("[[models]]\nmodel = '{}'\npin = true\n", it.reference)).collect()
+}
+
+/// A node with room for one of the two.
+fn tight_node() -> Result<(Cluster, [Model; 2])> {
+    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let models = ["a", "b"].map(|name| cluster.publish(name, Shape::of(2_000_000)).unwrap());
+    Ok((cluster, models))
+}
+
+#[test]
+fn a_senior_whose_store_lags_neither_holds_a_tag_back_nor_rolls_it_back() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let [first, second] = ["first", "second"].map(|folder| {
+        cluster.publish(folder, Shape::of(1000)).unwrap();
+        cluster.publish_folder(folder, "llama", Shape::of(1000).chunk_bytes).unwrap()
+    });
+    let tag = |model: &Model| {
+        let mut tag = cluster.command();
+        tag.args(["tag", &model.reference, "prod", "--store"]).arg(cluster.store_dir());
+        assert!(tag.status().unwrap().success());
+    };
+    tag(&first);
+    let mirror = tempfile::tempdir()?;
+    assert!(Command::new("cp").arg("-aT").arg(cluster.store_dir()).arg(mirror.path()).status()?.success());
+    let _senior = start_with(&cluster, 0, &[("--store", mirror.path().to_str().unwrap())])?;
+    let file = "[[models]]\nmodel = 'llama:prod'";
+    wait_until("it has joined", || apply(&cluster, file).is_ok_and(|it| it.0 == 0))?;
+    cluster.start_agents([1])?;
+    tag(&second);
+    wait_until("both have followed", || {
+        [0, 1].iter().all(|&it| cached(&cluster, it, &second)["ready"] == true)
+    })?;
+    let (code, said) = apply(&cluster, file)?;
+    assert!(code == 1 && said.contains("a later move"), "{said}");
+    assert_eq!(wanted(&cluster, 1), [&*second.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_declared_pin_is_there_when_apply_returns_and_only_an_operators_outlasts_the_declaration() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let models = ["before", "after", "never"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    let pins = |cluster: &Cluster| models.each_ref().map(|it| cached(cluster, 0, it)["pinned"] == true);
+    cluster.load(0, &models[0])?.served()?;
+    printed(&cluster, 0, &["pin", &models[0].reference])?;
+    assert_eq!((apply(&cluster, &pinned(&models.each_ref()))?.0, pins(&cluster)), (0, [true; 3]));
+    printed(&cluster, 0, &["pin", &models[1].reference])?;
+    let (code, said) = outcome(&cluster, 0, &["unpin", &models[2].reference])?;
+    assert!(code == 1 && said.contains("it is declared"), "{said}");
+    cluster.nodes[0].kill_agent();
+    cluster.start_agents([0])?;
+    assert_eq!(apply(&cluster, "models = []")?.0, 0);
+    wait_until("it has let go", || !pins(&cluster)[2])?;
+    assert_eq!(pins(&cluster), [true, true, false]);
+    Ok(())
+}
+
+#[test]
+fn apply_fails_on_a_node_that_refuses_pins() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    let (model, state) = (cluster.publish("m", Shape::of(1000))?, tempfile::tempdir_in("/dev/shm")?);
+    let mut agent = agent_with(&cluster, 0, &[("--state-dir", state.path().to_str().unwrap())]);
+    let _agent = start(&cluster, 0, agent.env_remove("CHAINLOAD_ALLOW_VOLATILE_PINS"))?;
+    let (code, said) = apply(&cluster, &pinned(&[&model]))?;
+    assert!(code == 1 && said.contains("cannot be pinned") && said.contains("a reboot would lose"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_pinned_declaration_gives_way_to_a_higher_one_and_comes_back_after_it() -> Result<()> {
+    let (cluster, [high, low]) = tight_node()?;
+    assert_eq!(apply(&cluster, &pinned(&[&low]))?.0, 0);
+    let (code, said) = apply(&cluster, &pinned(&[&high, &low]))?;
+    assert!(code == 1 && said.contains("staged on 1 of 1") && said.contains("fit beside"), "{said}");
+    assert!(cached(&cluster, 0, &high)["pinned"] == true && cached(&cluster, 0, &low).is_null());
+    assert_eq!(apply(&cluster, &pinned(&[&low]))?.0, 0);
+    assert!(cached(&cluster, 0, &low)["pinned"] == true && cached(&cluster, 0, &high).is_null());
     Ok(())
 }

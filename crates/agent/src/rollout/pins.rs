@@ -1,0 +1,147 @@
+//! Pins what is declared with `pin = true` once it has arrived, and unpins it when it no longer is, or must give way.
+//!
+//! The list of pins says which of them only a declaration has asked for, so a restart forgets nothing, and no operator's
+//! pin is ever released. Until the fleet's record is known, nothing is.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_cache::{ManageError, Manager};
+use chainload_client::{RefusalKind, Tier};
+use chainload_model::Digest;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::{
+    Ours, Rollouts,
+    plan::{self, Attempt},
+};
+use crate::order::{Subject, Wish};
+
+const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
+
+impl Rollouts {
+    /// Whether a declaration would pin it again.
+    pub fn keeps_pinned(&self, digest: Digest) -> bool {
+        self.to_pin.borrow().iter().flatten().any(|it| it.rollout.model.digest == digest)
+    }
+
+    /// Says which rollouts are to have their pins.
+    pub(super) fn plan_pins(&self, ours: &[Arc<Ours>]) {
+        let mut declared = Vec::from_iter(ours.iter().filter(|it| it.rollout.declared.is_some()).cloned());
+        if declared.iter().any(|it| it.rollout.pin) {
+            let (standings, mut caps) = (self.standings(&declared), self.caps());
+            let is_declared = |digest| declared.iter().any(|it| it.rollout.model.digest == digest);
+            let copies = self.cache.manage().versions().into_iter();
+            for (tier, bytes) in
+                copies.filter(|it| it.pinned && !is_declared(it.model.digest)).flat_map(|it| it.tiers)
+            {
+                let cap = match tier {
+                    Tier::Accel => &mut caps.accel_bytes,
+                    Tier::Ram => &mut caps.ram_bytes,
+                    Tier::Disk => &mut caps.disk_bytes,
+                };
+                *cap = cap.saturating_sub(bytes);
+            }
+            let granules = self.cache.manage().capacity().granules;
+            let mut wants = Vec::from_iter(standings.iter().map(|it| (it.want(), it.slack(granules))));
+            // One that is to be pinned would be staged again.
+            for (_, (want, _)) in
+                standings.iter().zip(&mut wants).filter(|(it, _)| it.rollout.pin && it.is_displaced())
+            {
+                want.attempt = Attempt::Unfinished;
+            }
+            for (it, higher) in declared.iter().zip(plan::in_the_way(&wants, caps)) {
+                it.state.lock().keeps_out = higher.map(|place| declared[place].rollout.model.clone());
+            }
+        }
+        declared.retain(|it| it.rollout.pin && it.state.lock().keeps_out.is_none());
+        self.to_pin.send_replace(Some(declared));
+    }
+
+    /// Never returns.
+    pub(super) async fn follow_pins(&self) {
+        let (mut plans, mut failed) = (self.to_pin.subscribe(), None::<Instant>);
+        loop {
+            let to_pin = plans.borrow_and_update().clone();
+            if let Some(to_pin) = to_pin {
+                let may_retry = failed.is_none_or(|it| it.elapsed() >= AFTER_A_FAILURE);
+                failed = failed.filter(|_| !may_retry);
+                for digest in self.cache.manage().declared_pins() {
+                    if may_retry && !self.keeps_pinned(digest) && !self.release(digest).await {
+                        failed = Some(Instant::now());
+                    }
+                }
+                let copies = if to_pin.is_empty() { Vec::new() } else { self.cache.manage().versions() };
+                for ours in to_pin {
+                    let digest = ours.rollout.model.digest;
+                    let state = ours.state.lock().clone();
+                    let is_due = match state.pin {
+                        None => true,
+                        Some(Ok(())) => !copies.iter().any(|it| it.model.digest == digest && it.pinned),
+                        Some(Err(_)) => may_retry,
+                    };
+                    if is_due && matches!(state.outcome, Some(Ok(()))) && !self.pin(&ours).await {
+                        failed = Some(Instant::now());
+                    }
+                }
+            }
+            // A list of pins that comes back may bring some to release.
+            tokio::select! {
+                _ = plans.changed() => {}
+                () = sleep(AFTER_A_FAILURE) => {}
+            }
+        }
+    }
+
+    async fn pin(&self, ours: &Ours) -> bool {
+        let (model, digest) = (&ours.rollout.model, ours.rollout.model.digest);
+        let outcome = match self.may_pin {
+            true => match self.change_pin(digest, Wish::Keep, move |it| it.pin_as_declared(digest)).await {
+                // A reader was quicker, so it is staged again.
+                Err(ManageError::NotCached) => return true,
+                outcome => outcome.map_err(|it| it.to_string()),
+            },
+            false => Err("anybody could have declared it; give the agents a --secret-file".into()),
+        };
+        let refuse = |cause| {
+            crate::refusal(&self.me, RefusalKind::Failed, model, format_args!("it cannot be pinned: {cause}"))
+        };
+        let outcome = outcome.map_err(refuse);
+        match &outcome {
+            Ok(()) => {
+                self.loader.recorder.uses.note(digest);
+                self.cache.tend_gates().await;
+                info!(model = %model.short(), "pinned as declared");
+            }
+            Err(_) if matches!(ours.state.lock().pin, Some(Err(_))) => {}
+            Err(cause) => warn!(rollout = %ours.rollout.id, %cause, "cannot stage"),
+        }
+        ours.state.lock().pin.insert(outcome).is_ok()
+    }
+
+    async fn release(&self, digest: Digest) -> bool {
+        // An operator may have pinned it while this awaited its turn.
+        let unpin =
+            move |it: Manager| if it.declared_pins().contains(&digest) { it.unpin(digest) } else { Ok(()) };
+        let outcome = self.change_pin(digest, Wish::Remove, unpin).await;
+        outcome.inspect_err(|error| warn!(%digest, %error, "cannot release a declared pin")).is_ok()
+    }
+
+    async fn change_pin(
+        &self,
+        digest: Digest,
+        wish: Wish,
+        change: impl FnOnce(Manager) -> Result<(), ManageError> + Send + 'static,
+    ) -> Result<(), ManageError> {
+        let turn = loop {
+            if let Some(turn) = self.order.turn(Subject::Pin(digest), wish, Instant::now()).await {
+                break turn;
+            }
+        };
+        let manager = self.cache.manage().clone();
+        chainload_cache::apart(move || (change(manager), turn).0).await?
+    }
+}

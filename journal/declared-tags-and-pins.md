@@ -1,0 +1,27 @@
+# Declared tags and pins
+
+Tests on real agents showed four faults in the first `apply`.
+
+## Who reads a tag
+
+Only the senior agent did, and any answer that differed counted as a move. A senior whose store lagged rolled the fleet back, and one with an empty mount froze it.
+
+- **Chosen:** the record keeps the store's number for the latest move. Any node may raise it, and none may lower it, not even by `apply`, which fails instead. About three agents of each domain are drawn every 10 s, so the reads do not grow with a domain.
+- Passing the job on when the senior fails does nothing about a store that lags without an error.
+- Ordering by the moves' dates would survive a restored store, but a mover with a slow clock would be ignored. After a restore, the operator applies a file without the tag.
+- Tags of 0.3.0 all have the number 0, so they are followed from their first move by this release.
+- Unsolved: a node that mounts another store, which has the same tag with more moves, raises the fleet to that store's version.
+
+A moved tag also used to jump to the top of the file's order. It now keeps its place.
+
+## Who pins
+
+A declared pin was an order, which a loop polled for once a second, apart from staging. So `apply` returned before the pin, never heard of a refusal, and a lower declaration's pin kept a higher one out.
+
+- **Chosen:** the rollouts pin, and "staged" includes the pin. A copy that a reader takes just before it is staged again. The list of pins marks those that only a declaration asked for, in the same write, and a later `pin` removes the mark. Orders know nothing of declarations, and `unpin` is refused meanwhile, so the two need no ordering.
+- A hold in memory, by the cache's ranking, needs no state folder. But a restart would drop it until the record is heard, just when readers reconnect.
+- A pin gives way while a higher declaration has yet to arrive and the two may not fit. The sum allows generously for bookkeeping. If both fit after all, the lower is pinned again.
+
+## Many files
+
+A rollout that replaces another first confirms each file, and had 90 s for all. 20,000 files at 200 ms take 125 s. It now has 60 s for each next file, and tells its client every 90 s that it still runs. More requests at once would only have moved the limit.
