@@ -22,7 +22,7 @@ The record never removes a note. Beyond 1,024 versions that it does not name, th
 | Only the highest number heard | Needs no clock, but fails whenever the record is stale, empty or restored, and a node cannot tell that it is. |
 | The date only when out of touch, as before | Fails for an empty or restored record. A load cannot wait to find out. |
 | Always the date | One fast clock would make a node refuse every `evict` after a load. |
-| **Both, and a peer's call sets the date aside** | Chosen. Declarations, which nobody calls about, go by the number alone. |
+| **Both, and a peer's call sets the date aside** | Chosen. |
 
 We first thought that a call proves its command to be running, and stopped reading the registry before a local `pin`. An existing test showed a call that outlives its client.
 So `pin` and `unpin` still read it, and if they cannot, their date counts as heard.

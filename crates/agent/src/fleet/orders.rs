@@ -114,9 +114,8 @@ impl Orders {
                 }
                 let last = tries.get(&(duty.model.digest, duty.action)).filter(|it| it.number == duty.number);
                 let rests = last.is_some_and(|it| it.ended.elapsed() < rest_after(&it.outcome));
-                let is_release = duty.is_declared && duty.action == Action::Unpin;
-                if is_possible(duty, copy) && !rests && (is_release || !self.obeyed.lock().has(duty)) {
-                    self.carry_out(duty, copy.is_some_and(|it| it.pinned), &mut tries).await;
+                if is_possible(duty, copy) && !rests && !self.obeyed.lock().has(duty) {
+                    self.carry_out(duty, &mut tries).await;
                 }
             }
             self.sync().await;
@@ -166,7 +165,7 @@ impl Orders {
                 .filter(|it| it.number == duty.number && is_final(action, &it.outcome));
             return last.map_or_else(overtaken, |it| it.outcome.clone());
         }
-        self.carry_out(duty, false, &mut tries).await
+        self.carry_out(duty, &mut tries).await
     }
 
     /// Before a local `pin` or `unpin`, which overrides the orders so far.
@@ -191,12 +190,7 @@ impl Orders {
         self.news.notify_one();
     }
 
-    async fn carry_out(
-        &self,
-        duty: &Duty,
-        was_pinned: bool,
-        tries: &mut HashMap<(Digest, Action), Try>,
-    ) -> Outcome {
+    async fn carry_out(&self, duty: &Duty, tries: &mut HashMap<(Digest, Action), Try>) -> Outcome {
         let given = Instant::now();
         let mut outcome = self.act(duty.action, &duty.model, given).await;
         if outcome == Outcome::Loading {
@@ -208,7 +202,7 @@ impl Orders {
         let last = Try { number: duty.number, ended: Instant::now(), outcome: outcome.clone() };
         tries.insert((duty.model.digest, duty.action), last);
         if is_final(duty.action, &outcome) {
-            self.obeyed.lock().handle_done(duty, was_pinned);
+            self.obeyed.lock().handle_done(duty);
             self.sync().await;
         }
         outcome

@@ -212,7 +212,7 @@ impl Rollouts {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
             let before = std::mem::replace(&mut it.state.lock().yields_to, newer.cloned());
             if let (None, Some(newer)) = (before, newer) {
-                warn!(rollout = %it.rollout.id, cause = standing::no_room_beside(newer), "cannot stage");
+                warn!(rollout = %it.rollout.id, cause = standing::no_room_beside(&it.rollout, newer), "cannot stage");
             }
         }
         let planned = steps.iter().filter(|(_, step)| step.is_in_plan());

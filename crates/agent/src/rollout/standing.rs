@@ -128,7 +128,7 @@ impl<'a> Standing<'a> {
                 "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it",
             ),
             (Some(Err(refusal)), _) => Staging::Failed(refusal.clone()),
-            (None, Some(newer)) => failed(&no_room_beside(newer)),
+            (None, Some(newer)) => failed(&no_room_beside(self.rollout, newer)),
             (None, None) => {
                 self.state.retry.as_ref().map_or(Staging::Running, |it| Staging::Failed(it.failure.clone()))
             }
@@ -203,11 +203,12 @@ impl<'a> Standing<'a> {
     }
 }
 
-pub fn no_room_beside(newer: &ModelRef) -> String {
-    format!(
-        "it does not fit beside {}, whose rollout is later; cancel either, or prefetch it again",
-        newer.short()
-    )
+pub fn no_room_beside(rollout: &Rollout, newer: &ModelRef) -> String {
+    let why = match rollout.declared {
+        Some(_) => "which is declared above it or was rolled out later; it is staged once that has ended",
+        None => "whose rollout is later; cancel either, or prefetch it again",
+    };
+    format!("it does not fit beside {}, {why}", newer.short())
 }
 
 #[test]

@@ -27,8 +27,6 @@ pub struct Duty {
     pub action: Action,
     pub model: ModelRef,
     pub number: u64,
-    /// It lasts only as long as its declaration.
-    pub is_declared: bool,
 }
 
 /// Which orders are over for a node. It outlasts a restart, and no state of the record sets it back.
@@ -49,8 +47,6 @@ struct Done {
     is_named: bool,
     /// An eviction is waiting for its readers, and a further one does not call that off.
     is_leaving: bool,
-    /// Only a declaration has pinned it.
-    declared: Option<ModelRef>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -81,14 +77,8 @@ impl Wanted {
                 Verb::Evict => Action::Evict,
                 Verb::Cancel => continue,
             };
-            duties.push(Duty {
-                action,
-                model: order.model.clone(),
-                number: order.number,
-                is_declared: false,
-            });
+            duties.push(Duty { action, model: order.model.clone(), number: order.number });
         }
-        duties.sort_by_key(|it| std::cmp::Reverse(it.number));
         let (mut seen, mut pinned_since) = (HashSet::new(), HashSet::new());
         duties.retain(|it| {
             let (digest, is_eviction) = (it.model.digest, it.action == Action::Evict);
@@ -113,9 +103,6 @@ impl Obeyed {
     pub fn take_in(&mut self, earlier: &Self) {
         for (digest, done) in &mut self.versions {
             let old = earlier.of(digest);
-            if done.pin == Mark::default() {
-                done.declared = old.declared;
-            }
             done.heard = done.heard.max(old.heard);
             for (mark, before) in [(&mut done.pin, old.pin), (&mut done.copy, old.copy)] {
                 mark.raise(before.number, before.date);
@@ -127,16 +114,14 @@ impl Obeyed {
         self.floor = self.floor.max(earlier.floor);
     }
 
-    /// Nobody asks how a declaration went, so a wrong date would hold it back for good.
     pub fn has(&self, duty: &Duty) -> bool {
         let mark = *self.of(&duty.model.digest).mark(duty.action);
-        duty.number <= mark.number || (duty.number < mark.date && !duty.is_declared)
+        duty.number <= mark.number || duty.number < mark.date
     }
 
     pub fn hear(&mut self, wanted: &Wanted) {
         self.versions.values_mut().for_each(|it| it.is_named = false);
-        let declared = wanted.rollouts.iter().filter(|it| it.pin).map(|it| (it.model.digest, it.number));
-        for (digest, number) in wanted.orders.iter().map(|it| (it.model.digest, it.number)).chain(declared) {
+        for (digest, number) in wanted.orders.iter().map(|it| (it.model.digest, it.number)) {
             let done = self.entry(digest);
             (done.heard, done.is_named) = (done.heard.max(number), true);
         }
@@ -159,46 +144,23 @@ impl Obeyed {
                 self.entry(order.model.digest).copy.raise(order.number, 0);
             }
         }
-        let is_pinned = |digest: &Digest| standing.contains(&(*digest, Action::Pin));
         duties.retain(|it| !self.has(it));
         let evictions = duties.iter().filter(|it| it.action == Action::Evict);
         let leaving = HashSet::<_>::from_iter(evictions.map(|it| it.model.digest));
         self.versions.iter_mut().for_each(|(digest, it)| it.is_leaving = leaving.contains(digest));
-        for (_, done) in self.versions.iter().filter(|it| !is_pinned(it.0)) {
-            let number = done.pin.number;
-            duties.extend(done.declared.clone().map(|model| Duty {
-                action: Action::Unpin,
-                model,
-                number,
-                is_declared: true,
-            }));
-        }
         duties
     }
 
-    pub fn handle_done(&mut self, duty: &Duty, was_pinned: bool) {
+    pub fn handle_done(&mut self, duty: &Duty) {
         let done = self.entry(duty.model.digest);
-        if duty.is_declared && duty.action == Action::Unpin {
-            // Its declaration counts again if it comes back, as it does after a loss of the registry.
-            if done.declared.take().is_some() {
-                done.pin.number = done.pin.number.saturating_sub(1);
-            }
-            return;
-        }
         done.mark(duty.action).raise(duty.number, 0);
-        if duty.action == Action::Evict {
-            done.is_leaving = false;
-        } else {
-            let is_ours = duty.is_declared && (done.declared.is_some() || !was_pinned);
-            done.declared = is_ours.then(|| duty.model.clone());
-        }
+        done.is_leaving &= duty.action != Action::Evict;
     }
 
     pub fn handle_local(&mut self, act: Local, digest: Digest, date: u64) {
         let done = self.entry(digest);
         if act != Local::Load {
             done.pin.raise(done.heard, date);
-            done.declared = None;
         }
         if act == Local::Pin || (act == Local::Load && !done.is_leaving) {
             done.copy.raise(done.heard, date);
@@ -228,7 +190,7 @@ impl Obeyed {
     }
 
     fn make_room(&mut self) {
-        let spare = self.versions.iter().filter(|(_, it)| !it.is_named && it.declared.is_none());
+        let spare = self.versions.iter().filter(|(_, it)| !it.is_named);
         let mut spare = Vec::from_iter(spare.map(|(digest, it)| (it.pin.end().max(it.copy.end()), *digest)));
         spare.sort_by_key(|it| std::cmp::Reverse(it.0));
         for (end, digest) in spare.into_iter().skip(MOST_UNORDERED) {

@@ -77,14 +77,13 @@ impl Node {
         let mut count = 0;
         for _ in 0..2 {
             for duty in self.obeyed.review(&record.wanted(), &me()).iter().filter(|it| it.model == model(0)) {
-                let was_pinned = self.is_pinned;
                 match duty.action {
                     Action::Pin if self.is_cached => self.is_pinned = true,
                     Action::Unpin => self.is_pinned = false,
                     Action::Evict if !self.is_leased && !self.is_pinned => self.is_cached = false,
                     _ => continue,
                 }
-                self.obeyed.handle_done(duty, was_pinned);
+                self.obeyed.handle_done(duty);
                 count += 1;
             }
         }
@@ -217,20 +216,6 @@ fn a_local_pin_that_is_dropped_for_room_still_outlasts_earlier_orders_and_an_ope
     assert_eq!(json!(node.obeyed)["versions"].as_object().unwrap().len(), MOST_UNORDERED + 1);
     let duties = node.obeyed.review(&record.wanted(), &me());
     assert_eq!(Vec::from_iter(duties.into_iter().map(|it| it.model)), [model(1)]);
-}
-
-#[test]
-fn a_declared_pin_comes_back_with_a_record_that_was_lost_whatever_was_loaded_at_the_start() {
-    let (mut record, mut node) = (Record::default(), Node { is_cached: true, ..Node::default() });
-    record.edit(|it| _ = declare(it, &[Rollout { declared: Some("m".into()), pin: true, ..rollout(0, 0) }]));
-    node.settle(&record);
-    let saved = std::mem::take(&mut node.obeyed);
-    node.note(Local::Load, &record);
-    node.obeyed.take_in(&saved);
-    for (record, is_pinned) in [(&Record::default(), false), (&record, true)] {
-        node.settle(record);
-        assert_eq!(node.is_pinned, is_pinned);
-    }
 }
 
 #[test]

@@ -282,7 +282,7 @@ proptest! {
         declared in prop::collection::vec((0..SIZES.len(), any::<bool>()), 0..6),
     ) {
         let copy = |place: usize| (digest(declared[place].0), false);
-        let is_whole = |version| declared.iter().any(|it| *it == (version, true));
+        let is_whole = |version| declared.contains(&(version, true));
         let wants = declared.iter().map(|&(it, _)| (Want { is_whole: is_whole(it), ..want(it, None, SIZES[it]) }, 0));
         let wants = Vec::from_iter(wants);
         let mut winners = Vec::new();
