@@ -131,6 +131,25 @@ The code and its reviews were written by language models. A *separate review* is
 - [names-and-copies](names-and-copies.md): A name in the path, loads by tag or URL, and copying a source into the store.
 - [lost-rack](lost-rack.md): A lost rack costs a little more since the index and the deeper reads.
 
+## Closing losses by design
+
+- [gc-own-files](gc-own-files.md): `gc` deletes only what Chainload wrote, after a final mark.
+- [gc-vanished-nodes](gc-vanished-nodes.md): Uses are copied to the registry, so a vanished node holds up nothing.
+- [gc-after-a-kill-or-restart](gc-after-a-kill-or-restart.md): What `gc` lists, and what a kill or restart leaves.
+- [leases-by-ancestry](leases-by-ancestry.md): A keeper is the command's parent, so no lease rests on a search.
+- [holding-the-device](holding-the-device.md): Only a reader that can hold the gate's device starts early.
+- [immutable-from-the-first-reader](immutable-from-the-first-reader.md): A wrong byte is prevented, and not found afterwards.
+- [real-room](real-room.md): The disk tier goes by its file system's room.
+- [verified-names](verified-names.md): A name is verified once, before its load is admitted.
+- [one-writer-of-tags](one-writer-of-tags.md): Numbered moves are a tag's only truth.
+- [stamps-and-private-manifests](stamps-and-private-manifests.md): `tag` hashes what has changed, and a manifest is as private as its files.
+- [no-downgrades](no-downgrades.md): An older agent refuses our tiers.
+- [one-state-folder](one-state-folder.md): A state folder has one owner and one list of pins.
+- [the-fleets-record](the-fleets-record.md): One numbered record says what the fleet should hold.
+- [which-is-later](which-is-later.md): Which of the fleet's orders a local act overrides.
+- [declared-tags-and-pins](declared-tags-and-pins.md): Any node may raise a declared tag, and its pin is part of staging.
+- [the-kubernetes-registry](the-kubernetes-registry.md): Members and the record in the Kubernetes API.
+
 ## Making 55530738 trustworthy
 
 - [answers-apart](answers-apart.md): Every answer is a fresh, lone server's.
