@@ -21,6 +21,7 @@ CHART = ROOT / "deploy/helm/chainload"
 ALERTS = CHART / "files/alerts.yaml"
 LEAST = {"store": "s3://models", "etcd": {"endpoints": ["http://127.0.0.1:1"]}, "domainLabels": ["rack"]}
 MODEL = f"llama@{'1' * 64}"
+BARE = {"store": "s3://models", "models": [{"model": MODEL}]}
 TRIAL = LEAST | {"etcd": {"trial": True}}
 REQUIRED = "requiredDuringSchedulingIgnoredDuringExecution"
 EITHER = [{"key": "gpu", "operator": "In", "values": [kind]} for kind in ["h100", "b200"]]
@@ -45,13 +46,16 @@ MOST = {
 
 def render(values):
     with helm.Chart.load(str(CHART)) as chart:
-        texts = chart.render(values, name="chainload", namespace="chainload").values()
-    resources = [it for text in texts for it in yaml.safe_load_all(text) if it]
+        texts = chart.render(values, name="chainload", namespace="chainload")
+    del texts["chainload/templates/NOTES.txt"]
+    resources = [it for text in texts.values() for it in yaml.safe_load_all(text) if it]
     return {key(it["kind"], it["metadata"]["name"].split("-")[-1]): it for it in resources}
 
 
 def key(kind, part):
-    return {"gate": "gate", "csi": f"csi {kind}"}.get(part, kind)
+    if part in ["csi", "secret", "models", "registry"]:
+        return f"{part} {kind}"
+    return "gate" if part == "gate" else kind
 
 
 def pod(workload):
@@ -59,7 +63,7 @@ def pod(workload):
 
 
 @pytest.mark.parametrize("kubernetes", ["1.32", "1.37"])
-@pytest.mark.parametrize("values", [LEAST, MOST, TRIAL], ids=["least", "most", "trial"])
+@pytest.mark.parametrize("values", [BARE, LEAST, MOST, TRIAL], ids=["bare", "least", "most", "trial"])
 def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
     rendered = render(values)
     for resource in rendered.values():
@@ -75,10 +79,54 @@ def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
     assert agents["containers"][0]["image"] == f"chainload:{version('chainload')}"
 
 
-@pytest.mark.parametrize("missing", LEAST)
-def test_a_value_that_has_no_default_is_asked_for(missing):
-    with pytest.raises(helm.HelmError, match=f"set {missing}"):
-        render({key: value for key, value in LEAST.items() if key != missing})
+def test_only_the_store_has_no_default():
+    with pytest.raises(helm.HelmError, match="set store"):
+        render({})
+    bare, least = render({"store": "s3://models"}), render(LEAST)
+    assert "--kubernetes=chainload" in pod(bare["DaemonSet"])["containers"][0]["args"]
+    assert pod(bare["DaemonSet"])["affinity"] == {} and "models Job" not in bare
+    assert "registry Role" in bare and "registry Role" not in least
+    # So a tool that renders the chart again and again never replaces it.
+    assert "Secret" not in bare
+
+
+def test_the_rendered_models_are_declared_and_a_wrong_list_fails_at_once(cluster):
+    agent, model = cluster.add_agent(), cluster.publish("llama", {"config.json": b"{}"})
+
+    def apply(models):
+        [job] = pod(render(BARE | {"models": models})["models Job"])["containers"]
+        env = {"PATH": f"{Path(BINARY).parent}:/usr/bin:/bin", "CHAINLOAD_SOCKET": agent.socket}
+        env |= {it["name"]: it["value"] for it in job["env"]}
+        ran = subprocess.run(job["command"], env=env, timeout=60)
+        return ran.returncode, [
+            it["declared"] for it in json.loads(agent.command("status", "--json").stdout)["rollouts"]
+        ]
+
+    assert apply([{"model": model, "pin": True, "only": ["*"]}]) == (0, [model])
+    assert apply([{"model": "llama:absent"}]) == (66, [model])
+    assert apply([{"modle": model}]) == (2, [model])
+    assert apply([]) == (0, [])
+
+
+@pytest.mark.parametrize(
+    ("labels", "given", "domain"),
+    [
+        ({}, [], "default"),
+        ({"topology.kubernetes.io/rack": "r", "topology.kubernetes.io/zone": "z", "a": "1"}, [], "z/r"),
+        ({"topology.kubernetes.io/zone": "z", "a": "1", "b": "2"}, ["b", "a"], "2/1"),
+        ({"topology.kubernetes.io/zone": "z"}, ["a"], None),
+    ],
+)
+def test_a_domain_is_made_of_the_given_labels_or_else_of_the_usual_ones(tmp_path, labels, given, domain):
+    (tmp_path / "token").touch()
+    script = (ROOT / "deploy/helm/node-domain").read_text()
+    script = script.replace("/var/run/secrets/kubernetes.io/serviceaccount", str(tmp_path))
+    answer = shlex.quote(json.dumps({"metadata": {"labels": labels}}))
+    command = ["bash", "-c", f"curl() {{ echo {answer}; }}\n{script}", "node-domain", "node1", *given]
+    env = {"KUBERNETES_SERVICE_HOST": "127.0.0.1", "KUBERNETES_SERVICE_PORT": "1"}
+    ran = subprocess.run(command, env=env, capture_output=True, text=True)
+    assert ran.stdout.partition("\n")[0] == (f'domain = "{domain}"' if domain else "")
+    assert (ran.returncode == 0) == bool(domain)
 
 
 def test_the_values_of_an_older_chart_are_refused_with_the_remedy():
@@ -212,8 +260,10 @@ def test_the_gate_starts_as_rendered_where_the_agent_looks_and_its_mounts_reach_
 
 
 def test_every_container_names_its_requests_and_leaves_its_last_words():
-    rendered = render(LEAST)
-    for spec in (pod(rendered[it]) for it in ["DaemonSet", "gate", "csi DaemonSet", "Job"]):
+    rendered = render(BARE)
+    for spec in (
+        pod(rendered[it]) for it in ["DaemonSet", "gate", "csi DaemonSet", "Job", "secret Job", "models Job"]
+    ):
         for container in spec.get("initContainers", []) + spec["containers"]:
             assert container["resources"]["requests"].keys() == {"cpu", "memory"}
             assert container["terminationMessagePolicy"] == "FallbackToLogsOnError"

@@ -1,4 +1,4 @@
-"""The sums by which the chart refuses an upgrade that would preempt. Its lookups get a made-up cluster."""
+"""How the chart sizes the tier, and refuses an upgrade that would preempt. Its cluster is made up."""
 
 import json
 import re
@@ -8,7 +8,8 @@ from typing import Any
 
 import helm_python as helm
 import pytest
-from test_chart import CHART, LEAST
+import yaml
+from test_chart import CHART, LEAST, REQUIRED
 
 Object = dict[str, Any]
 LOOKUP = """{{ define "lookup" }}
@@ -49,13 +50,55 @@ def upgrade(chart: Path, agent: Object, daemons: list[str], cpu: int, mebibytes:
         "Node/": {"items": nodes},
         "Pod/": {"items": [pod(agent, serviceAccountName="chainload"), *OTHERS]},
     }
-    checks = shutil.copytree(CHART, chart, dirs_exist_ok=True) / "templates/_upgrade.tpl"
-    calls = r"lookup ((?:[^()}]|\([^()]*\))*)"
-    text = re.sub(calls, r'include "lookup" (list \1) | fromJson', checks.read_text())
-    checks.write_text(text + LOOKUP % json.dumps(cluster))
     values = LEAST | {"tiers": {"ram": {"gibibytes": 2}}, "resources": {"cpu": 1.5, "extraGibibytes": 1}}
+    render_in(cluster, chart, "_upgrade.tpl", values)
+
+
+def render_in(cluster: Object, chart: Path, template: str, values: Object) -> Object:
+    """Returns the agents' DaemonSet."""
+    file = shutil.copytree(CHART, chart, dirs_exist_ok=True) / "templates" / template
+    calls = r"lookup ((?:[^()}]|\([^()]*\))*)"
+    text = re.sub(calls, r'include "lookup" (list \1) | fromJson', file.read_text())
+    file.write_text(text + LOOKUP % json.dumps(cluster).replace("`", "'"))
     with helm.Chart.load(str(chart)) as loaded:
-        loaded.render(values, name="chainload", namespace="chainload")
+        texts = loaded.render(values, name="chainload", namespace="chainload")
+    agents: Object = yaml.safe_load(texts["chainload/templates/agent.yaml"])
+    return agents
+
+
+def test_the_tier_is_sized_for_the_smallest_node_that_gets_an_agent_and_then_stays(tmp_path: Path) -> None:
+    def node(pool: str, cpu: str, memory: str, *taints: str) -> Object:
+        spec = {"taints": [{"key": it, "effect": "NoSchedule"} for it in taints]}
+        status = {"allocatable": {"cpu": cpu, "memory": memory}}
+        return {"metadata": {"labels": {"pool": pool, pool: "yes"}}, "spec": spec, "status": status}
+
+    nodes = [
+        node("control", "2", "4Gi", "node-role.kubernetes.io/control-plane"),
+        node("system", "3920m", "15728640Ki"),
+        node("gpu", "192", "1800Gi", "nvidia.com/gpu"),
+    ]
+    cluster: Object = {"Node/": {"items": nodes}}
+
+    def render(**values: object) -> Object:
+        return render_in(cluster, tmp_path, "_size.tpl", {"store": "s3://models"} | values)
+
+    def size(**values: object) -> str:
+        [agent] = render(**values)["spec"]["template"]["spec"]["containers"]
+        [cap] = (it.removeprefix("--ram-size=") for it in agent["args"] if "--ram-size" in it)
+        return "{} {memory} {cpu}".format(cap, **agent["resources"]["requests"])
+
+    small, large, fixed = "5GiB 9Gi 490m", "600GiB 604Gi 8000m", "700GiB 704Gi 8"
+    terms = [{"matchExpressions": [{"key": "pool", "operator": "NotIn", "values": ["system"]}]}]
+    assert size() == small
+    assert size(nodeSelector={"pool": "gpu"}) == size(domainLabels=["gpu"]) == large
+    assert size(affinity={"nodeAffinity": {REQUIRED: {"nodeSelectorTerms": terms}}}) == large
+    assert size(tiers={"ram": {"gibibytes": 1}}) == "1GiB 5Gi 490m"
+    assert size(etcd=LEAST["etcd"]) == size(nodeSelector={"pool": "none"}) == fixed
+    cluster["DaemonSet/chainload"] = render()
+    nodes.append(node("tiny", "1", "3Gi"))
+    assert size() == size(etcd=LEAST["etcd"]) == small and size(nodeSelector={"pool": "gpu"}) == large
+    del cluster["DaemonSet/chainload"]["metadata"]["annotations"]
+    assert size() == fixed, "as an earlier chart made it"
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,6 @@ def cluster() -> Iterator[None]:
         }.items():
             kubectl(f"create namespace {namespace}")
             kubectl(f"label namespace {namespace} pod-security.kubernetes.io/enforce={level}")
-        kubectl(f"-n chainload create secret generic chainload --from-literal=secret={'secret' * 8}")
         # Every container of the chart must then name its requests.
         kubectl("-n chainload create quota requests --hard=requests.cpu=99,requests.memory=99Gi")
         yield

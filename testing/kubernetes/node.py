@@ -19,13 +19,15 @@ STORE = Path(os.environ["WORK"]) / "store"
 RATE = 4 << 20
 # The kind of gate, for the tests that name none.
 GATE = os.environ.get("GATE", "auto")
-VALUES = {
+T = TypeVar("T")
+Object = dict[str, Any]
+VALUES: Object = {
     "image": {"repository": "localhost/chainload", "tag": "test"},
     "store": "/store",
     "extraArgs": [f"--gate={GATE}", f"--max-storage-rate={RATE}"],
     "extraVolumes": [{"name": "store", "hostPath": {"path": str(STORE)}}],
     "extraVolumeMounts": [{"name": "store", "mountPath": "/store", "readOnly": True}],
-    "etcd": {"trial": True, "trialImage": "localhost/etcd:1"},
+    "etcd": {"trialImage": "localhost/etcd:1"},
     "domainLabels": ["example.com/rack"],
     "nodeLabels": ["example.com/rack", "example.com/absent"],
     "tiers": {"ram": {"gibibytes": 1}, "disk": {"gibibytes": 1}},
@@ -33,8 +35,6 @@ VALUES = {
     "volumes": {"namespaces": ["tenant"]},
     "example": {"image": "localhost/engine:chainload", "gpus": 0},
 }
-T = TypeVar("T")
-Object = dict[str, Any]
 
 
 def run(*command: object, given: object = None) -> str:
@@ -57,9 +57,9 @@ def chainload(words: str) -> str:
     return on_node(os.environ["CHAINLOAD"], *words.split())
 
 
-def helm(verb: str, *flags: str) -> str:
+def helm(verb: str, *flags: str, values: Object = VALUES) -> str:
     chart = ["chainload", DEPLOY / "helm/chainload", "--namespace=chainload", "--values=-"]
-    return on_node("helm", *verb.split(), *chart, *flags, given=VALUES)
+    return on_node("helm", *verb.split(), *chart, *flags, given=values)
 
 
 def install(*settings: str) -> None:

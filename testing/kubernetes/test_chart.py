@@ -135,10 +135,10 @@ def asking(spec: Object, **requests: str) -> Object:
 
 
 def fill_the_node(spec: Object, small_pods: int, namespace: str = "tenant") -> Pod:
-    """With a server that asks for all that the agent, etcd and the small pods leave."""
+    """With a server that asks for all that the agent and the small pods leave."""
     has = json.loads(kubectl("get node node1 -o jsonpath={.status.allocatable}"))
-    cpu = int(has["cpu"]) * 1000 - (1000 + 100 + small_pods * 100)
-    memory = int(has["memory"].removesuffix("Ki")) - (2048 + 256 + small_pods * 64) * 1024
+    cpu = int(has["cpu"]) * 1000 - (1000 + small_pods * 100)
+    memory = int(has["memory"].removesuffix("Ki")) - (2048 + small_pods * 64) * 1024
     return Pod("full", asking(spec, cpu=f"{cpu}m", memory=f"{memory}Ki"), namespace)
 
 

@@ -8,24 +8,30 @@ image:
 # Required: a bucket's or a web server's URL. For a shared directory, mount it with extraVolumes.
 store: ""
 
+# What the fleet keeps warm, as for `chainload apply`. Each install or upgrade replaces the fleet's list with this one, and
+# fails if a model is not published. [] ends every declaration, and null leaves the list alone.
+#   - { model: "llama:prod", pin: true }
+#   - { model: embedder@41d07c6e2b9a, tier: disk, select: [node.kubernetes.io/instance-type=p5.48xlarge] }
+models: null
+
 etcd:
-  # Required, but for a trial. Use an etcd of your own, and not the control plane's.
+  # Empty keeps members and the fleet's record in the Kubernetes API. Or name an etcd of your own, and not the control plane's.
   endpoints: []
   # A Secret with ca.crt, tls.crt and tls.key, for an etcd that asks for a certificate.
   tlsSecret: ""
   # Brings up one etcd with no authentication and no lasting storage. Any pod can then start prefetches and slow loads.
-  # It saves setting etcd up, and is off for that risk: turn it on only to try the chart. Nothing was measured (journal/installing.md).
+  # Off for that risk, and since the chart needs no etcd: turn it on only to try etcd. Nothing was measured (journal/installing.md).
   trial: false
   trialImage: registry.k8s.io/etcd:3.5.21-0
 
-# Required: the node labels that make up a domain, widest first, such as
-# [topology.kubernetes.io/zone, example.com/rack]. Agents run on the nodes that have them all.
+# The node labels that make up a domain, widest first, such as [topology.kubernetes.io/zone, example.com/rack]. Agents run on the
+# nodes that have them all. If it is empty, they run on any node, and use the zone and rack labels that deploy/helm/node-domain knows.
 domainLabels: []
 # Node labels that each agent takes as its own when it starts, for `--select`, such as [node.kubernetes.io/instance-type].
 nodeLabels: []
 
 secrets:
-  # Has the key `secret`, which every agent shares. Agents pick up a change without a restart.
+  # Has the key `secret`, which every agent shares. An install makes it if there is none. Agents pick up a change without a restart.
   cluster: chainload
   # Has ca.crt, tls.crt and tls.key, and turns on mutual TLS between agents.
   # Agents encrypt without it, but with it a stolen secret is not enough to join them. It is off since it needs an authority of
@@ -38,8 +44,10 @@ secrets:
 
 tiers:
   ram:
+    # null is a third of the smallest node that gets an agent, and then stays until nodeSelector, affinity or domainLabels change.
+    # It is 700 with an etcd, or where Helm sees no such node, as under Argo CD.
     # An upgrade may raise this only by what every node has free: see resources.mayPreempt.
-    gibibytes: 700
+    gibibytes: null
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
     # Set mount to false if the node does that itself. The pins go in `state`, beside this folder.
     hostPath: /var/lib/chainload/ram
@@ -80,7 +88,8 @@ ports:
 
 resources:
   # All that the agent is sure of on a busy node, at about 0.45 GB/s a core. See docs/sizing.md.
-  cpu: "8"
+  # null is an eighth of the smallest node, up to 8, found as tiers.ram.gibibytes is.
+  cpu: null
   # The RAM tier is charged to the agent, so its request and limit are the tier's size and this much more.
   # Only that request reserves the tier, and a restarted agent's usage does not show it. If an autoscaler lowers it, the tier shrinks.
   extraGibibytes: 4
@@ -101,7 +110,7 @@ maxUnavailable: 10%
 # `helm uninstall` first evicts every version that is neither leased nor pinned, since nothing would reserve its memory.
 evictOnUninstall: true
 
-# Where agents and the example run, among the nodes that have the domainLabels.
+# Where agents and the example run, among the nodes that have the domainLabels. Name your GPU pool here.
 nodeSelector: {}
 affinity: {}
 tolerations:

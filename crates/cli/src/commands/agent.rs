@@ -430,6 +430,8 @@ impl Monitoring {
             LogFormat::Json => lines.json().flatten_event(true).boxed(),
         };
         let filter = self.log_level.clone().with_target(log_limit::TARGET, tracing::Level::WARN);
+        // It logs each failed request as an error. The registry logs an outage once.
+        let filter = filter.with_target("kube_client", tracing::level_filters::LevelFilter::OFF);
         tracing_subscriber::registry().with(lines.and_then(LogLimit::default()).with_filter(filter)).init();
     }
 }

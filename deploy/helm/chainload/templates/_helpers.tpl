@@ -31,9 +31,11 @@ resources:
 http://{{ .Release.Name }}-etcd.{{ .Release.Namespace }}.svc:2379
 {{- end }}
 
+{{/* Empty if agents use the Kubernetes API. */}}
 {{- define "chainload.etcd" -}}
 {{- if not .Values.etcd.trial }}
-{{- join "," .Values.etcd.endpoints | required "set etcd.endpoints, or etcd.trial=true" }}
+{{- if and .Values.etcd.tlsSecret (not .Values.etcd.endpoints) }}{{ fail "set etcd.endpoints, or leave out etcd.tlsSecret" }}{{ end }}
+{{- join "," .Values.etcd.endpoints }}
 {{- else if or .Values.etcd.endpoints .Values.etcd.tlsSecret }}
 {{- fail "etcd.trial takes neither etcd.endpoints nor etcd.tlsSecret" }}
 {{- else }}
@@ -46,16 +48,20 @@ http://{{ .Release.Name }}-etcd.{{ .Release.Namespace }}.svc:2379
 {{- $labelled := list }}
 {{- range .Values.domainLabels | default (list) }}
 {{- $labelled = append $labelled (dict "key" . "operator" "Exists") }}
-{{- else }}
-{{- fail "set domainLabels to the node labels that name a rack" }}
 {{- end }}
 {{- $required := "requiredDuringSchedulingIgnoredDuringExecution" }}
 {{- $affinity := deepCopy .Values.affinity }}
 {{- $terms := dig "nodeAffinity" $required "nodeSelectorTerms" (list (dict)) $affinity }}
 {{- range $terms }}
 {{- $_ := set . "matchExpressions" (concat (.matchExpressions | default (list)) $labelled) }}
+{{- end }}
+{{- /* A term that asks nothing matches no node. */}}
+{{- if $labelled }}
+{{- $affinity = merge $affinity (dict "nodeAffinity" (dict $required (dict "nodeSelectorTerms" $terms))) }}
+{{- else }}
+{{- $affinity = .Values.affinity }}
 {{- end -}}
-affinity: {{ merge $affinity (dict "nodeAffinity" (dict $required (dict "nodeSelectorTerms" $terms))) | toJson }}
+affinity: {{ toJson $affinity }}
 nodeSelector: {{ toJson .Values.nodeSelector }}
 tolerations: {{ toJson .Values.tolerations }}
 imagePullSecrets: {{ toJson .Values.image.pullSecrets }}

@@ -28,7 +28,7 @@
     {{- end }}
     {{- $small := (include "chainload.smallResources" . | fromYaml).resources.requests }}
     {{- $now := (first $agents.spec.template.spec.containers).resources.requests }}
-    {{- range $kind, $wanted := dict "memory" (printf "%dGi" .gibibytes) "cpu" .Values.resources.cpu }}
+    {{- range $kind, $wanted := dict "memory" (printf "%dGi" .gibibytes) "cpu" .cpu }}
       {{- $raised := sub (include "chainload.number" $wanted) (include "chainload.number" (get $now $kind)) }}
       {{- $beside := mul $added (include "chainload.number" (get $small $kind)) }}
       {{- if or (gt $raised 0) $beside }}

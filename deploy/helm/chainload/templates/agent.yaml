@@ -1,12 +1,16 @@
-{{- $ram := .Values.tiers.ram }}
+{{- $size := include "chainload.size" . | fromJson }}
+{{- $ram := set (deepCopy .Values.tiers.ram) "gibibytes" $size.gibibytes }}
 {{- $disk := .Values.tiers.disk }}
 {{- $gibibytes := add $ram.gibibytes .Values.resources.extraGibibytes }}
 {{- $memory := printf "%dGi" $gibibytes }}
-{{- include "chainload.checkUpgrade" (merge (dict "gibibytes" $gibibytes) .) }}
+{{- include "chainload.checkUpgrade" (merge (dict "gibibytes" $gibibytes "cpu" $size.cpu) .) }}
 {{- $secrets := dict "cluster" .Values.secrets.cluster "tls" .Values.secrets.tls "registries" .Values.secrets.registries "etcd" .Values.etcd.tlsSecret }}
 apiVersion: apps/v1
 kind: DaemonSet
-metadata: { name: {{ .Release.Name }}, namespace: {{ .Release.Namespace }} }
+metadata:
+  name: {{ .Release.Name }}
+  namespace: {{ .Release.Namespace }}
+  annotations: { chainload/size: {{ toJson $size | quote }} }
 spec:
   selector:
     matchLabels: {{- include "chainload.selector" . | nindent 6 }}
@@ -61,7 +65,7 @@ spec:
               echo "listen = '$NODE_IP:{{ int .Values.ports.peers }}'"
               echo "metrics-listen = '$NODE_IP:{{ int .Values.ports.metrics }}'"
             - node-domain
-          args: {{ toJson .Values.domainLabels }}
+          args: {{ toJson (.Values.domainLabels | default list) }}
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
@@ -80,7 +84,11 @@ spec:
             - --config=/config/agent.toml
             - --node=$(NODE)
             - {{ printf "--store=%s" (required "set store to where the models are" .Values.store) | quote }}
-            - --etcd={{ include "chainload.etcd" . }}
+            {{- with include "chainload.etcd" . }}
+            - --etcd={{ . }}
+            {{- else }}
+            - --kubernetes={{ .Release.Name }}
+            {{- end }}
             {{- if $secrets.etcd }}
             - --etcd-ca=/secrets/etcd/ca.crt
             - --etcd-cert=/secrets/etcd/tls.crt
@@ -123,7 +131,7 @@ spec:
             - { name: metrics, containerPort: {{ .Values.ports.metrics }} }
           resources:
             # A CPU limit would throttle transfers.
-            requests: { cpu: {{ quote .Values.resources.cpu }}, memory: {{ $memory }} }
+            requests: { cpu: {{ quote $size.cpu }}, memory: {{ $memory }} }
             limits: { memory: {{ $memory }} }
           readinessProbe:
             httpGet: { path: /readyz, port: metrics }
