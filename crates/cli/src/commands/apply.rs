@@ -15,7 +15,7 @@ use chainload_client::{
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 
-use super::{Share, Socket, note_choice, prefetch};
+use super::{Form, Share, Socket, note_choice, prefetch};
 use crate::{output, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -26,6 +26,8 @@ pub struct Args {
     socket: Socket,
     #[command(flatten)]
     share: Share,
+    #[command(flatten)]
+    form: Form,
     // As for `prefetch`: off, so that exit code 0 means staged.
     /// Return once it is recorded; `chainload status` shows the progress
     #[arg(long, env = "CHAINLOAD_DETACH", value_parser = BoolishValueParser::new())]
@@ -83,7 +85,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         });
     }
     let rollouts = client.apply(declarations)?;
-    output::line(format_args!("models declared: {}", rollouts.len()))?;
-    let mut awaited = rollouts.into_iter().filter(|_| !args.detach);
-    awaited.try_for_each(|rollout| prefetch::await_staging(&client, rollout, args.share, deadline))
+    if !args.form.json {
+        output::line(format_args!("models declared: {}", rollouts.len()))?;
+    }
+    rollouts.into_iter().try_for_each(|rollout| match args.detach {
+        true => Ok(args.form.print_if_json(serde_json::json!({"rollout": rollout}))?),
+        false => prefetch::await_staging(&client, rollout, args.share, deadline, args.form),
+    })
 }

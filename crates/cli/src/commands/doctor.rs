@@ -1,6 +1,6 @@
 use anyhow::ensure;
 use chainload_client::doctor::{Diagnosis, Verdict};
-use chainload_model::ShortRef;
+use chainload_model::AnyRef;
 use clap::builder::BoolishValueParser;
 
 use super::Socket;
@@ -8,9 +8,9 @@ use crate::{output, units::parse_size};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Also read a sample of this version from storage, and estimate its load
+    /// Also read a sample of this version, or NAME:TAG, from storage, and estimate its load
     #[arg(value_name = "NAME@DIGEST")]
-    model: Option<ShortRef>,
+    model: Option<AnyRef>,
     #[command(flatten)]
     socket: Socket,
     /// Bytes a second, such as 12.5GB, for a link that does not tell its speed
@@ -28,7 +28,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.socket.client();
-    let model = args.model.map(|model| client.resolve(&model)).transpose()?;
+    let model = args.model.map(|model| client.resolve_any(&model)).transpose()?;
     let diagnosis = client.diagnose(model, args.link_speed)?;
     if args.json { output::json(&diagnosis) } else { output::line(render(&diagnosis)) }?;
 

@@ -9,18 +9,21 @@ use chainload_client::{
     status::Targets,
 };
 use clap::builder::BoolishValueParser;
+use serde_json::json;
 
-use super::{Scope, Share, VersionOnNode, absent, scope::resolve_among};
+use super::{AnyVersionOnNode, Form, Scope, Share, absent, scope::resolve_among};
 use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    version: VersionOnNode,
+    version: AnyVersionOnNode,
     #[command(flatten)]
     scope: Scope,
     #[command(flatten)]
     share: Share,
+    #[command(flatten)]
+    form: Form,
 }
 
 #[derive(clap::Args)]
@@ -41,22 +44,31 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let targets = args.scope.targets();
     let model = resolve_among(targets.as_ref(), &args.version.model, &client)?;
     let Some(targets) = targets else {
+        let mut outcome = Outcome::Done;
         if matches!(action, Action::Evict | Action::EvictDryRun) {
             if let Some(rollout) = client.evict(&model, action == Action::EvictDryRun)? {
                 output::note(format_args!(
                     "a rollout would bring it back if this agent restarts; end it with `chainload prefetch {rollout} --cancel`"
                 ));
             }
-        } else if client.manage(action, &model)? == Outcome::DoneUntilReboot {
+        } else {
+            outcome = client.manage(action, &model)?;
+        }
+        if outcome == Outcome::DoneUntilReboot {
             output::note("this node's --state-dir does not outlast a reboot, so neither does the pin");
         }
-        if action == Action::EvictDryRun {
+        args.form.print_if_json(json!({"model": model, "outcome": outcome}))?;
+        if action == Action::EvictDryRun && !args.form.json {
             output::line(format_args!("{}: would be evicted", model.short()))?;
         }
         return Ok(());
     };
     let report = client.command_fleet(action, &model, &targets)?;
-    output::line(render(&report, action))?;
+    let mut value = json!(report);
+    let outcomes =
+        report.outcomes.iter().map(|(member, outcome)| json!({"member": member, "outcome": outcome}));
+    (value["model"], value["outcomes"]) = (json!(model), outcomes.collect());
+    args.form.print(value, render(&report, action))?;
     let fleeting = report.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::DoneUntilReboot).count();
     if fleeting > 0 {
         output::note(format_args!(

@@ -6,6 +6,7 @@ mod completions;
 mod csi;
 mod doctor;
 mod forget;
+mod form;
 mod gate;
 mod gc;
 mod history;
@@ -32,7 +33,7 @@ use chainload_client::{
     status::{Member, Targets},
 };
 
-use self::{scope::Scope, share::Share};
+use self::{form::Form, scope::Scope, share::Share};
 use chainload_store::{Store, StoreError, retrying};
 use tracing::Level;
 use tracing_subscriber::{filter, layer::SubscriberExt, util::SubscriberInitExt};
@@ -145,15 +146,6 @@ impl Socket {
 }
 
 #[derive(clap::Args)]
-pub struct VersionOnNode {
-    /// The version; 12 digits of the digest will do, if they leave no doubt
-    #[arg(value_name = "NAME@DIGEST")]
-    model: ShortRef,
-    #[command(flatten)]
-    socket: Socket,
-}
-
-#[derive(clap::Args)]
 pub struct AnyVersionOnNode {
     /// The version, of whose digest 12 digits will do; or NAME:TAG, or a published hf:// or oci:// URL, which is looked up once
     #[arg(value_name = "NAME@DIGEST")]
@@ -226,6 +218,15 @@ impl StoreLocation {
         _ = notes.without_time().with_target(false).finish().with(shown).try_init();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(work(Store::open(&self.store)?))?)
+    }
+
+    fn find(&self, name: &AnyRef) -> anyhow::Result<ModelRef> {
+        let model = match name {
+            AnyRef::Version(short) => self.lengthen(short)?,
+            AnyRef::Movable(name) => self.with(async |store| store.resolve_movable(name).await)?,
+        };
+        note_choice(name, &model);
+        Ok(model)
     }
 
     fn lengthen(&self, short: &ShortRef) -> anyhow::Result<ModelRef> {

@@ -13,9 +13,10 @@ use chainload_client::{
     status::{FleetStatus, Rollout, Staging, Targets},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use serde_json::{Value, json};
 
 use self::attendance::Attendance;
-use super::{AnyVersionOnNode, Share, TargetFlags, absent, note_choice, scope::resolve_among, status};
+use super::{AnyVersionOnNode, Form, Share, TargetFlags, absent, note_choice, scope::resolve_among, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -26,6 +27,8 @@ pub struct Args {
     targets: TargetFlags,
     #[command(flatten)]
     share: Share,
+    #[command(flatten)]
+    form: Form,
     /// Stage only the files that match, as for `run`; it may be repeated
     #[arg(long, env = "CHAINLOAD_ONLY", value_name = "GLOB", value_delimiter = ',')]
     only: Vec<String>,
@@ -74,15 +77,18 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     }
     super::run::part_of(&args.version.model, args.only.clone())?;
     let model = match (client.resolve_any(&args.version.model), &args.version.model) {
-        (Err(Error::Refused(_)), AnyRef::Version(short)) if args.cancel => {
-            resolve_among(Some(&Targets::default()), short, &client)?
+        (Err(Error::Refused(_)), name @ AnyRef::Version(_)) if args.cancel => {
+            resolve_among(Some(&Targets::default()), name, &client)?
         }
         (found, _) => found.map_err(explain)?,
     };
     note_choice(&args.version.model, &model);
     if args.cancel {
         client.cancel_prefetch(&model).map_err(explain)?;
-        return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
+        return Ok(args.form.print(
+            json!({"model": model}),
+            format_args!("{label}: cancelled; what was staged stays as cache"),
+        )?);
     }
     let rollout = client
         .prefetch_only(&model, args.only, args.tier, &args.targets.into(), args.lifetime)
@@ -102,9 +108,9 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
                 (Some(names), None) => return Err(no_such_target(&names)),
             }
         }
-        return Ok(output::line(format_args!("{label}: rollout started"))?);
+        return Ok(args.form.print(json!({"rollout": rollout}), format_args!("{label}: rollout started"))?);
     }
-    await_staging(&client, rollout, args.share, deadline)
+    await_staging(&client, rollout, args.share, deadline, args.form)
 }
 
 /// Succeeds once the targets that are running have staged it.
@@ -113,6 +119,7 @@ pub fn await_staging(
     mut rollout: Rollout,
     share: Share,
     deadline: Option<Instant>,
+    form: Form,
 ) -> anyhow::Result<()> {
     let (fleet, lost) = watch(client, &mut rollout, share, deadline)?;
     let (model, label) = (&rollout.model, rollout.declared.clone().unwrap_or(rollout.model.short()));
@@ -120,14 +127,17 @@ pub fn await_staging(
         super::warn_of_retirement(model);
     }
     let tally = status::Tally::of(&rollout, &fleet);
-    output::line(format_args!("{label}: {tally}"))?;
-    if let Some(names) =
-        fleet.stopped.iter().map(|it| it.node.clone()).reduce(|all, next| format!("{all},{next}"))
+    form.print(summary(&fleet, &rollout, tally.nodes), format_args!("{label}: {tally}"))?;
+    if !form.json
+        && let Some(names) =
+            fleet.stopped.iter().map(|it| it.node.clone()).reduce(|all, next| format!("{all},{next}"))
     {
         output::line(format_args!("Absent, and will stage it on return: {names}"))?;
     }
     if share.excuses_the_rest(tally.staged, tally.nodes) {
-        name_the_rest(&fleet, &rollout)?;
+        if !form.json {
+            name_the_rest(&fleet, &rollout)?;
+        }
     } else if let Some(&refusal) = tally.failures.first() {
         if let Some(command) = way_back(&rollout) {
             output::note(format_args!(
@@ -149,6 +159,21 @@ pub fn await_staging(
         None => {}
     }
     Ok(())
+}
+
+fn summary(fleet: &FleetStatus, rollout: &Rollout, nodes: usize) -> Value {
+    let (mut staged, mut staging, mut failed) = (Vec::new(), Vec::new(), Vec::new());
+    for node in fleet.nodes.iter().filter(|it| rollout.targets.include(&it.member)) {
+        match node.staging(rollout) {
+            Some(Staging::Staged) => staged.push(&node.member),
+            Some(Staging::Failed(refusal)) => failed.push(json!({"member": node.member, "refusal": refusal})),
+            Some(Staging::Running) | None => staging.push(&node.member),
+        }
+    }
+    json!({
+        "rollout": rollout, "nodes": nodes, "staged": staged, "staging": staging, "failed": failed,
+        "silent": fleet.silent, "stopped": fleet.stopped, "registry_error": fleet.registry_error,
+    })
 }
 
 fn no_such_target(names: &str) -> anyhow::Error {

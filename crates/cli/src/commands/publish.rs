@@ -6,7 +6,7 @@ use chainload_model::{Manifest, ModelRef};
 use chainload_store::{DEFAULT_CHUNK_BYTES, Guarded, Job, Selection, Store, StoreError, is_source, retrying};
 use clap::builder::BoolishValueParser;
 
-use super::StoreLocation;
+use super::{Form, StoreLocation};
 use crate::{
     output,
     progress::Meter,
@@ -19,6 +19,8 @@ pub struct Args {
     path: String,
     #[command(flatten)]
     store: StoreLocation,
+    #[command(flatten)]
+    form: Form,
     /// The model's name, such as meta/llama-3.1-8b
     #[arg(long, env = "CHAINLOAD_NAME", required_unless_present_any = ["pack", "base"])]
     name: Option<String>,
@@ -106,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A version loads without those two, so a script may go on with it, unless it is the version that failed them.
     let stands = || !is_spoilt && args.with_store(async |store| store.restore(&model).await).is_ok();
     if outcome.is_ok() || args.name.is_some() && stands() {
-        output::line(model)?;
+        args.form.print(serde_json::json!({"model": model}), &model)?;
     }
     outcome
 }

@@ -1,8 +1,7 @@
 use chainload_client::AnyRef;
 use chainload_store::retrying;
 
-use super::StoreLocation;
-use crate::output;
+use super::{Form, StoreLocation};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -11,6 +10,8 @@ pub struct Args {
     tag: String,
     #[command(flatten)]
     store: StoreLocation,
+    #[command(flatten)]
+    form: Form,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -22,5 +23,5 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Err(bad) if args.tag.contains('@') => return Err(bad.into()),
         _ => args.store.with(async |store| store.resolve_movable(&args.tag).await)?,
     };
-    Ok(output::line(model)?)
+    Ok(args.form.print(serde_json::json!({"model": model}), &model)?)
 }

@@ -1,7 +1,7 @@
 //! The nodes of a command that stays on this one unless told otherwise.
 
 use chainload_client::{
-    Client, Error::Refused, ModelRef, RefusalKind, ShortRef, labels::Condition, status::Targets,
+    AnyRef, Client, Error::Refused, ModelRef, RefusalKind, labels::Condition, status::Targets,
 };
 use clap::{
     ArgMatches, Args, Command, Error, FromArgMatches, builder::BoolishValueParser, error::ErrorKind,
@@ -34,13 +34,9 @@ impl Scope {
 }
 
 /// Other nodes may hold or stage a version that this one lacks, and that the store no longer lists.
-pub fn resolve_among(
-    targets: Option<&Targets>,
-    short: &ShortRef,
-    client: &Client,
-) -> anyhow::Result<ModelRef> {
-    match (client.resolve(short), targets) {
-        (Err(Refused(refusal)), Some(targets))
+pub fn resolve_among(targets: Option<&Targets>, name: &AnyRef, client: &Client) -> anyhow::Result<ModelRef> {
+    match (client.resolve_any(name), name, targets) {
+        (Err(Refused(refusal)), AnyRef::Version(short), Some(targets))
             if matches!(refusal.kind, RefusalKind::UnknownVersion | RefusalKind::Unavailable) =>
         {
             let fleet = client.list_fleet(targets)?;
@@ -55,7 +51,7 @@ pub fn resolve_among(
             );
             Ok(found.ok_or(Refused(refusal))?)
         }
-        (found, _) => Ok(found?),
+        (found, ..) => Ok(found.inspect(|it| super::note_choice(name, it))?),
     }
 }
 

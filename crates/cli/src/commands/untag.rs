@@ -1,4 +1,4 @@
-use super::StoreLocation;
+use super::{Form, StoreLocation};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -8,9 +8,13 @@ pub struct Args {
     tag: String,
     #[command(flatten)]
     store: StoreLocation,
+    #[command(flatten)]
+    form: Form,
 }
 
-pub fn run(Args { tag, store }: Args) -> anyhow::Result<()> {
+pub fn run(Args { tag, store, form }: Args) -> anyhow::Result<()> {
     let was = store.with(async |store| store.untag_movable(&tag).await)?;
-    Ok(was.into_iter().try_for_each(output::line)?)
+    let was = Vec::from_iter(was);
+    form.print_if_json(serde_json::json!({"tag": tag, "models": was}))?;
+    Ok(was.iter().filter(|_| !form.json).try_for_each(output::line)?)
 }

@@ -1,6 +1,6 @@
 mod fleet;
 
-use chainload_client::{CachedVersion, ShortRef, Tier};
+use chainload_client::{AnyRef, CachedVersion, Tier};
 use clap::builder::BoolishValueParser;
 
 use super::{Scope, Share, Socket, scope::resolve_among, status::ensure_whole};
@@ -8,9 +8,9 @@ use crate::{output, units::size};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only this version, and the nodes that lack it
+    /// Only this version, which may be NAME:TAG, and the nodes that lack it
     #[arg(value_name = "NAME@DIGEST")]
-    model: Option<ShortRef>,
+    model: Option<AnyRef>,
     #[command(flatten)]
     socket: Socket,
     #[command(flatten)]

@@ -15,6 +15,7 @@ mod one_node;
 mod precedence;
 mod replacements;
 mod rollouts;
+mod scripted;
 
 use std::{
     io::{Read, Write},
