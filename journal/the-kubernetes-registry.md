@@ -24,6 +24,22 @@ Seniority is the order of `resourceVersion`s, which are numbers in every server 
 
 Custom resources would have read better, but need a cluster-wide definition that Helm never upgrades.
 
+## Measured
+
+200 agents as processes, in ten domains, with Kubernetes 1.34 and etcd 3.4 on one busy machine of 32 cores: one run, of a debug build, with models of 2 MiB.
+All had registered after 0.9 s, and had staged a model after 2.2 s, from one read of storage. They then made 17.6 requests a second, the server's own included.
+With the server killed, all 200 loaded a second model in 1.4 s, again from one read. In the test, 200 members of one domain in one process see each other after 4.0 s.
+
+## The chart's defaults
+
+| problem | chosen | rejected |
+| --- | --- | --- |
+| The secret | A hook that creates it unless it exists. | `lookup` with a random default: Argo CD cannot look up, and would overwrite an operator's secret at each sync. |
+| The tier's size | A third of the smallest chosen node, kept across upgrades. | Each agent sizing its own: only the pod's request reserves the tier, and a DaemonSet has one. Sizing for the largest node: its pods would preempt on smaller ones, or stay pending and hold up upgrades. |
+| `models` | A hook after each install or upgrade, whose failure Helm reports. | Each agent applying the list at its start: an old pod that restarts would bring an old list back. |
+
+The cost of the second: without a `nodeSelector`, one small system node makes every tier small. The install's notes print the size.
+
 ## Wrong guesses
 
 - The pulse at first held only the count. The server drops a write that changes nothing, so every watch seemed silent, sessions began again, and nobody ever expired.

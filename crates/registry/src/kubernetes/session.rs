@@ -98,6 +98,8 @@ impl Session<'_> {
             // Spread out, since each end costs a list.
             let params = WatchParams::default().labels(&selector).timeout(fastrand::u32(200..290));
             self.watch(&params, &revision).await?;
+            // A proxy may end each at once.
+            sleep(FIRST_BACKOFF).await;
         }
     }
 
