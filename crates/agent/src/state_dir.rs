@@ -13,6 +13,7 @@ use chainload_cache::{PinFiles, is_lost_in_a_reboot};
 use chainload_model::Digest;
 use rustix::{fs::statfs, process::geteuid, system::uname};
 
+const LIST: &str = "pins.json";
 const OVERLAY: u32 = 0x794c_7630;
 /// A disk that takes longer to say what it is hangs, and so is no tmpfs.
 const DISK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,7 +32,13 @@ pub fn state_places(
     )?;
     // A disk tier may come back late, empty or old, so the pins lie there only for want of a place that lasts.
     let is_with_the_tier = dir == absolute(disk_dir.join("state"))?;
-    let folder = if is_with_the_tier && !outlasts(&dir, &fixed) { &fixed } else { &dir };
+    // `--disk-dir` may have been added or dropped since, and a list stays where it was begun.
+    let is_apart = match dir.ends_with("state").then(|| (has_list(&fixed), has_list(&dir))) {
+        Some((true, false)) => true,
+        Some((false, true)) => false,
+        _ => is_with_the_tier,
+    };
+    let folder = if is_apart && !outlasts(&dir, &fixed) { &fixed } else { &dir };
 
     let (name, mut machine) = (name_for(&socket), machine());
     if given.is_none() && users_state_dir().is_some_and(|it| fixed.starts_with(it)) {
@@ -39,13 +46,18 @@ pub fn state_places(
     }
     let old_list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
-        list: folder.join("pins.json"),
+        list: folder.join(LIST),
         owner: format!("node {node} at {}", socket.display()),
         may_be_volatile,
         old_lists: [fixed.join(format!("spare-{old_list}")), dir.join(&old_list)],
         old_notes: absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))
+}
+
+fn has_list(dir: &Path) -> bool {
+    let list = dir.join(LIST);
+    chainload_watchdog::within(DISK_TIMEOUT, move || list.exists()).unwrap_or(false)
 }
 
 /// Whether `dir` lasts, while `other` goes with a reboot or with its container.
@@ -100,4 +112,23 @@ fn name_for(it: &impl AsRef<OsStr>) -> String {
 
 fn is_under_run(path: &Path) -> bool {
     path.starts_with("/run") || path.starts_with("/var/run")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_list_of_pins_stays_put_when_the_disk_tiers_folder_is_added_or_dropped() -> io::Result<()> {
+        for disks in [["disk", "other"], ["other", "disk"]] {
+            let root = tempfile::tempdir()?;
+            let (state, socket) = (root.path().join("disk/state"), root.path().join("socket"));
+            let list = |disk| state_places(Some(&state), (&root.path().join(disk), true), &socket, "n", true);
+            let first = list(disks[0])?.1.list;
+            fs::create_dir_all(first.parent().expect("it is in a folder"))?;
+            fs::write(&first, "")?;
+            assert_eq!(list(disks[1])?.1.list, first);
+        }
+        Ok(())
+    }
 }
