@@ -94,6 +94,9 @@ pub enum Command {
     /// While a disk tier that it has used is off or not mounted, `evict` fails. While its list of pins is
     /// missing, `pin` and `unpin` fail too, and nothing that may be pinned is evicted. If you cannot bring them back,
     /// run this, and pin again what `ls` no longer shows as pinned. It deletes no copy, and no pin that is known.
+    ///
+    /// With --nodes, --domains or --select it changes nothing, since nodes leave the fleet by themselves. It then fails
+    /// only if one of the --nodes is running.
     Forget(forget::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),

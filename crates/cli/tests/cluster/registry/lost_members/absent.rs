@@ -37,6 +37,18 @@ fn commands_name_an_absent_node_which_obeys_once_it_is_back_at_any_address() -> 
 }
 
 #[test]
+fn a_script_that_forgets_a_removed_node_succeeds_and_changes_nothing() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let forget = || outcome(&cluster, 0, &["forget", "--nodes=node-1-0"]);
+    let (code, said) = forget()?;
+    assert!(code == 1 && said.contains("running"), "{said}");
+    stop(&cluster, 1)?;
+    let (code, said) = forget()?;
+    assert!(code == 0 && said.contains("nothing has changed"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_has_never_reached_etcd_is_not_vouched_for_and_obeys_once_it_does() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     let gate = Gate::open(etcd_addr(&cluster))?;
