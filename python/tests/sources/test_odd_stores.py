@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, checkpoint, hanging, load
-from conftest import BINARY, known_bug
+from conftest import BINARY, Cluster, known_bug
 from server import Server, served
 
 import chainload
@@ -212,6 +212,18 @@ def test_large_manifests_share_one_allowance_of_memory(cluster):
     assert [it.wait() for it in loads] == [BAD_DATA] * len(loads)
     peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.process.pid}/status").read_text())[1]
     assert int(peak_kib) < 800 << 10
+
+
+@pytest.mark.parametrize("junk", [b"junk", bytes(20), b"x" * 9000], ids=["text", "zeros", "long"])
+def test_a_tag_with_every_file_damaged_is_not_taken_for_absent(cluster: Cluster, junk: bytes) -> None:
+    ref, store = cluster.publish("m", {"w": b"weights"}), ["--store", cluster.store]
+    cluster.command("tag", ref, "prod", *store, check=True)
+    for path in (cluster.store / ".chainload/tags").iterdir():
+        path.write_bytes(junk)
+    assert_fails(cluster.command("versions", *store), 1, "prod", "damaged")
+    assert "damaged" in cluster.command("gc", "--keep=0", "--without-fleet", *store).stderr
+    cluster.command("tag", ref, "prod", *store, check=True)
+    assert cluster.command("resolve", "m:prod", *store).stdout.strip() == ref
 
 
 def test_a_damaged_tag_or_record_is_named_and_hides_no_other_version(cluster):

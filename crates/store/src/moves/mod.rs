@@ -119,14 +119,15 @@ impl<'a> Moves<'a> {
         let path = self.path(taken(number));
         match self.store.read_whole(&path, MAX_MARK_BYTES).await {
             Err(error) if self.may_mean_absent(&error) => Ok(false),
-            // Another publisher's umask may hide what is in it.
-            Err(StoreError::Denied { .. }) => {
+            Ok(bytes) if bytes.trim_ascii().is_empty() => Ok(true),
+            // Some web servers answer with a page for what they lack, and have no listings.
+            Ok(_) | Err(StoreError::Damaged { .. }) if self.store.objects().is_err() => Ok(false),
+            // It may be damaged, or hidden by another publisher's umask.
+            Ok(_) | Err(StoreError::Damaged { .. } | StoreError::Denied { .. }) => {
                 let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
                 Ok(self.store.names_in(folder).await?.iter().any(|it| it == name))
             }
-            // Some web servers answer with a page for what they lack.
-            Err(StoreError::Damaged { .. }) => Ok(false),
-            read => read.map(|bytes| bytes.trim_ascii().is_empty()),
+            Err(error) => Err(error),
         }
     }
 
