@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use chainload_codec::{BLOCK_BYTES, Malformed, max_coded_len};
+use chainload_codec::{BLOCK_BYTES, Effort, Malformed, max_coded_len};
 use chainload_wire::ReadHalf;
 
 use crate::{
@@ -79,9 +79,12 @@ impl Decoder {
     }
 
     /// Has the expected chunk's coding arrive where it can be kept, if that is worth it.
-    pub fn keep_for(&mut self, kept: &Kept) {
-        self.coded.whole =
-            matches!(self.next, Next::Header).then(|| kept.room_for(self.left as u32)).flatten();
+    pub fn keep_for(&mut self, kept: &Kept, asked: Option<Effort>) {
+        self.coded.whole = asked.and_then(|asked| {
+            let mut coding = kept.room_for(self.left as u32)?;
+            coding.asked = asked;
+            Some(coding)
+        });
     }
 
     /// Due after each chunk that it was to keep. That is `None` if any of it came bare.

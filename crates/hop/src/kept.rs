@@ -11,12 +11,14 @@ use parking_lot::Mutex;
 
 use crate::{HEADER_BYTES, PIECE_BYTES};
 
-/// Of the default size, this many take 60 ms to come at 100 Gb/s, which is two of a follower's windows.
-const MAX_CHUNKS: usize = 256;
+/// Whose names are noted. That is as many as the buffers hold, if they have 512 KiB.
+const MAX_CHUNKS: usize = 1024;
+/// Streams run side by side, so a follower may ask for a chunk this many places before it asks for an earlier one.
+const DISORDER: usize = 64;
 /// For all buffers, in use or not. BF16 touches two thirds of each.
 const MAX_BYTES: usize = 384 << 20;
 /// So many are kept in vain when a follower goes.
-const MAX_CREDIT: usize = 64;
+const MAX_CREDIT: usize = 128;
 /// A coding that leaves more of its chunk's size is made afresh, so that a bloated one goes no further. FP16 leaves 0.86.
 const MAX_SIZE: f64 = 0.9;
 
@@ -32,9 +34,17 @@ pub struct Kept {
 #[derive(Default)]
 struct Recent {
     /// The oldest comes first.
-    chunks: VecDeque<(Name, Option<Coding>)>,
+    chunks: VecDeque<Landed>,
+    /// The place of the latest that has been asked for.
+    furthest: usize,
     /// How many more chunks are worth keeping, unless one of the recent ones is asked for.
     credit: usize,
+}
+
+struct Landed {
+    name: Name,
+    coding: Option<Coding>,
+    is_asked_for: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +58,8 @@ pub struct Coding {
     pub(crate) buffer: Vec<u8>,
     pub(crate) len: usize,
     pub(crate) raw_len: usize,
+    /// What we asked for. If that is the quick coding, we have no CPU to make a better one.
+    pub(crate) asked: Effort,
     /// Where the piece that blocks are being added to begins, after its header.
     last_piece: usize,
     home: Arc<Mutex<Pool>>,
@@ -60,28 +72,42 @@ impl Kept {
         let needed = chainload_codec::max_coded_len(raw_len) + raw_len.div_ceil(PIECE_BYTES) * HEADER_BYTES;
         let mut recent = self.recent.lock();
         let credit = recent.credit.checked_sub(1)?;
-        // None is taken from an older chunk, which a follower that lags will ask for first.
-        let buffer = self.pool.lock().take(needed)?;
+        let take = || self.pool.lock().take(needed);
+        let buffer = take().or_else(|| recent.drop_one_passed_over().and_then(|()| take()))?;
         recent.credit = credit;
-        Some(Coding { buffer, len: 0, raw_len, last_piece: 0, home: self.pool.clone() })
+        Some(Coding { buffer, len: 0, raw_len, asked: Effort::Full, last_piece: 0, home: self.pool.clone() })
     }
 
     /// Due only once what the coding gave has matched the chunk's digest.
     pub fn handle_verified(&self, name: Name, coding: Option<Coding>) {
         let coding = coding.filter(|it| it.len as f64 <= it.raw_len as f64 * MAX_SIZE);
-        let chunks = &mut self.recent.lock().chunks;
-        if chunks.len() == MAX_CHUNKS {
-            chunks.pop_front();
+        let mut recent = self.recent.lock();
+        if recent.chunks.len() == MAX_CHUNKS {
+            recent.chunks.pop_front();
+            recent.furthest = recent.furthest.saturating_sub(1);
         }
-        chunks.push_back((name, coding));
+        recent.chunks.push_back(Landed { name, coding, is_asked_for: false });
     }
 
     pub fn take(&self, name: Name) -> Option<Coding> {
         let mut recent = self.recent.lock();
-        let place = recent.chunks.iter().rposition(|(other, _)| *other == name)?;
-        // Keeping one in vain costs about a quarter of what using one saves.
-        recent.credit = MAX_CREDIT.min(recent.credit + 4);
-        recent.chunks.remove(place)?.1
+        let place = recent.chunks.iter().rposition(|it| it.name.1 == name.1 && it.name == name)?;
+        if !std::mem::replace(&mut recent.chunks[place].is_asked_for, true) {
+            // Keeping one in vain costs about a quarter of what using one saves.
+            recent.credit = MAX_CREDIT.min(recent.credit + 4);
+        }
+        recent.furthest = recent.furthest.max(place);
+        recent.chunks[place].coding.take()
+    }
+}
+
+impl Recent {
+    /// No other gives way to a newer one, since a follower that lags will ask for it first.
+    fn drop_one_passed_over(&mut self) -> Option<()> {
+        self.chunks
+            .range_mut(..self.furthest.saturating_sub(DISORDER))
+            .find_map(|it| it.coding.take())
+            .map(drop)
     }
 }
 
@@ -107,9 +133,10 @@ impl Coding {
         })
     }
 
-    /// A quick one will not do for a follower that is short of bytes.
+    /// A quick one will not do for a follower that is short of bytes, unless we are short of CPU.
     pub fn suits(&self, effort: Effort) -> bool {
-        effort == Effort::Quick || !self.pieces().any(|piece| is_quick(&piece[HEADER_BYTES..]))
+        [effort, self.asked].contains(&Effort::Quick)
+            || !self.pieces().any(|piece| is_quick(&piece[HEADER_BYTES..]))
     }
 
     /// Adds the coding of the chunk's block that begins at `offset`. They come in order, and none is longer than a stored block.
@@ -141,6 +168,11 @@ impl Drop for Coding {
 
 #[cfg(test)]
 mod tests {
+    use chainload_codec::{
+        BLOCK_BYTES, best,
+        synthetic::{Format, Weights},
+    };
+
     use super::*;
 
     const CHUNK_BYTES: u32 = 4 << 20;
@@ -164,7 +196,7 @@ mod tests {
             assert_eq!((land(&kept, chunk), kept.take(name(chunk)).is_some()), (chunk > 0, chunk > 0));
         }
         assert_eq!(kept.pool.lock().total_bytes / CHUNK_BYTES as usize, 1);
-        assert_eq!((1000..2000).filter(|&chunk| land(&kept, chunk)).count(), MAX_CREDIT);
+        assert!((1000..5000).filter(|&chunk| land(&kept, chunk)).count() <= MAX_CREDIT);
     }
 
     #[test]
@@ -173,6 +205,27 @@ mod tests {
         let used =
             (200..2200).filter_map(|chunk| (land(&kept, chunk), kept.take(name(chunk - 200))).1).count();
         assert!((600..1000).contains(&used), "{used}");
+    }
+
+    #[test]
+    fn codings_that_a_follower_took_elsewhere_make_way_for_those_that_it_asks_for() {
+        let kept = Kept::default();
+        let is_used =
+            |chunk: &ChunkId| (land(&kept, *chunk), chunk % 2 == 0 && kept.take(name(*chunk)).is_some()).1;
+        assert_eq!((0..4000).filter(is_used).count(), 1999);
+    }
+
+    #[test]
+    fn a_quick_coding_does_for_any_follower_only_if_we_asked_for_one() {
+        let kept = Kept::default();
+        (land(&kept, 0), kept.take(name(0)));
+        let (raw, mut coded) = (Weights::new(Format::Bf16).draw(BLOCK_BYTES, 1), vec![0; 3 * BLOCK_BYTES]);
+        let (len, mut coding) =
+            (best().encode_into(&raw, Effort::Quick, &mut coded), kept.room_for(1 << 20).unwrap());
+        coding.push_block(0, &coded[..len]);
+        assert!(coding.suits(Effort::Quick) && !coding.suits(Effort::Full));
+        coding.asked = Effort::Quick;
+        assert!(coding.suits(Effort::Full));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use chainload_codec::synthetic::{Format, Weights};
-use chainload_hop::{Decoder, Kept, PIECE_BYTES, Sender};
+use chainload_hop::{Decoder, Effort, Kept, PIECE_BYTES, Sender};
 use chainload_model::Digest;
 use chainload_wire::{Advertised, Connection, Dialer, Listener, Security};
 use tokio::{
@@ -83,7 +83,7 @@ fn pieces(bytes: &[u8]) -> bool {
     kept.handle_verified(name, None);
     kept.take(name);
     decoder.expect(raw.len() as u32, true);
-    decoder.keep_for(&kept);
+    decoder.keep_for(&kept, Some(Effort::Full));
     let say = async |mut peer: Connection| {
         let mut sent_on = Vec::new();
         _ = peer

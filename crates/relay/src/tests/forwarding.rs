@@ -68,12 +68,13 @@ async fn a_verified_coding_goes_on_as_it_came_to_the_first_who_asks() {
 }
 
 #[tokio::test]
-async fn a_quick_coding_goes_on_only_to_a_follower_that_asks_for_one_and_a_full_one_to_either() {
+async fn a_relay_that_asked_for_a_quick_coding_sends_it_on_to_any_follower() {
+    // A new stream counts as busy, and so asks for one.
     let (raw, [a, b, c]) = sample();
     let ours = Vec::from_iter(raw.chunks(PIECE_BYTES).map(|piece| framed(&quick(piece))));
     let (mixed, full) = ([&a[..], &ours[1], &c], [&a[..], &b, &c].concat());
     assert!(pass_on_with(Effort::Quick, &raw, &mixed).await.1 == [mixed.concat(), ours.concat()]);
-    assert!(pass_on_with(Effort::Full, &raw, &mixed).await.1 == [full.clone(), full]);
+    assert!(pass_on_with(Effort::Full, &raw, &mixed).await.1 == [mixed.concat(), full]);
 }
 
 #[tokio::test]

@@ -158,7 +158,7 @@ async fn stream(
             let coding = coding.filter(|_| tcp.codings.is_on);
             let request = |job: &Job| Request { chunk: job.id, coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
-            batch.drain(..).for_each(|job| _ = asked.send((job, coding.is_some(), Instant::now())));
+            batch.drain(..).for_each(|job| _ = asked.send((job, coding, Instant::now())));
             writer.write_all(&requests).await?;
             writer.flush().await?;
         }
@@ -168,7 +168,7 @@ async fn stream(
         let (mut best_speed, buffers) =
             (0.0f64, tcp.caller.allowances.at(tcp.caller.me.ip(), Use::OwnBufferBytes));
         loop {
-            let (mut job, takes_coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
+            let (mut job, coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
                 Ok(Some(next)) => next,
                 Ok(None) => return Ok(()),
                 // A fetch is waiting for its turn.
@@ -179,8 +179,8 @@ async fn stream(
                 true => Some(buffers.take(job.chunk.len.min(MAX_BUFFER_BYTES)).await),
                 false => None,
             };
-            decoder.expect(job.chunk.len, takes_coding);
-            kept.iter().for_each(|kept| decoder.keep_for(kept));
+            decoder.expect(job.chunk.len, coding.is_some());
+            kept.iter().for_each(|kept| decoder.keep_for(kept, coding));
             let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
             let (wire_bytes, coding) = (decoder.take_wire_bytes(), decoder.take_coding());
             tcp.traffic.counters.add(Count::WireReceivedBytes, wire_bytes);
