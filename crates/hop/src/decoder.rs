@@ -8,12 +8,13 @@ use std::{
     },
 };
 
-use chainload_codec::{BLOCK_BYTES, Effort, Malformed, max_coded_len};
-use chainload_wire::ReadHalf;
+use chainload_codec::{BLOCK_BYTES, Effort, Malformed, is_quick, max_coded_len};
+use chainload_wire::{ReadHalf, Room};
 
 use crate::{
     Coding, HEADER_BYTES, Kept, PIECE_BYTES,
     alarm::{Alarm, Arrival},
+    coding::max_sealed_len,
 };
 
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
@@ -32,6 +33,15 @@ pub struct Decoder {
     wire_bytes: u64,
     /// Counted when they came, and yet to be read.
     sealed: u64,
+    answer: Answer,
+}
+
+/// What has been read of the chunk.
+#[derive(Default)]
+struct Answer {
+    len: usize,
+    has_piece: bool,
+    has_quick_piece: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +78,7 @@ impl Default for Decoder {
             spilled: (Vec::new(), 0),
             wire_bytes: 0,
             sealed: 0,
+            answer: Answer::default(),
         }
     }
 }
@@ -76,20 +87,40 @@ impl Decoder {
     /// Begins the next chunk.
     pub fn expect(&mut self, len: u32, takes_coding: bool) {
         (self.left, self.next) = (len as usize, if takes_coding { Next::Header } else { Next::Bare });
+        self.answer = Answer::default();
     }
 
-    /// Has the expected chunk's coding arrive where it can be kept, if that is worth it.
-    pub fn keep_for(&mut self, kept: &Kept, asked: Option<Effort>) {
-        self.coded.whole = asked.and_then(|asked| {
-            let mut coding = kept.room_for(self.left as u32)?;
-            coding.asked = asked;
-            Some(coding)
+    /// For a fast stream, after [`Self::expect`]. Has the answer arrive where it can be kept, if that is worth it.
+    pub fn begin_keeping(
+        &mut self,
+        from: &mut ReadHalf,
+        kept: &Kept,
+        asked: Option<Effort>,
+    ) -> io::Result<()> {
+        // In the clear, bare bytes leave their tier with no copy.
+        let is_worth_it = from.is_encrypted() || asked.is_some();
+        let mut coding = is_worth_it.then(|| kept.room_for(self.left as u32)).flatten();
+        coding.iter_mut().for_each(|coding| coding.asked = asked);
+        if from.is_encrypted() {
+            return from.expect_parcel(coding);
+        }
+        self.coded.whole = coding;
+        Ok(())
+    }
+
+    /// Due once all of that chunk has been read. Nothing is kept if it turned bare midway, or came bare in the clear.
+    pub fn end_keeping(&mut self, from: &mut ReadHalf) -> io::Result<Option<Coding>> {
+        let mut coding = match from.is_encrypted() {
+            true => from.end_parcel::<Coding>()?.and_then(|(mut coding, sealed)| {
+                coding.sealed = Some(sealed).filter(|it| it.len <= max_sealed_len(self.answer.len));
+                coding.sealed.is_some().then_some(coding)
+            }),
+            false => self.coded.whole.take().filter(|_| !self.is_bare()),
+        };
+        coding.iter_mut().for_each(|coding| {
+            (coding.len, coding.has_quick_piece) = (self.answer.len, self.answer.has_quick_piece)
         });
-    }
-
-    /// Due after each chunk that it was to keep. That is `None` if any of it came bare.
-    pub fn take_coding(&mut self) -> Option<Coding> {
-        self.coded.whole.take().filter(|_| self.left == 0 && matches!(self.next, Next::Piece(_)))
+        Ok(coding.filter(|_| !(self.answer.has_piece && self.is_bare())))
     }
 
     /// Whether the chunk's next bytes are known to come bare, and so in no set amounts.
@@ -158,6 +189,8 @@ impl Decoder {
             self.fill(from, due).await?;
         }
         let (coded, header) = self.coded.last(due).split_at(coded_len);
+        self.answer.has_piece = true;
+        self.answer.has_quick_piece |= is_quick(coded);
         let raw_len = owed.min((raw.len() / BLOCK_BYTES).max(1) * BLOCK_BYTES);
         let (place, count) = match raw.get_mut(..raw_len) {
             Some(place) => (place, raw_len),
@@ -197,6 +230,7 @@ impl Decoder {
             Arrival::Sealed(bytes) => (0, bytes),
         };
         self.sealed = self.sealed + new - read as u64;
+        self.answer.len += read;
         self.wire_bytes += new;
         self.arrived.iter().for_each(|arrived| _ = arrived.fetch_add(new, Relaxed));
         Ok(read)
@@ -206,7 +240,10 @@ impl Decoder {
 impl Coded {
     fn room(&mut self, len: usize) -> &mut [u8] {
         match &mut self.whole {
-            Some(whole) => &mut whole.buffer[whole.len..][..len],
+            Some(whole) => {
+                let start = whole.len;
+                &mut whole.bytes()[start..][..len]
+            }
             None => {
                 self.piece.resize(self.piece.len().max(len), 0);
                 &mut self.piece[..len]
@@ -216,7 +253,9 @@ impl Coded {
 
     /// The room that was last filled.
     fn last(&self, len: usize) -> &[u8] {
-        self.whole.as_ref().map_or_else(|| &self.piece[..len], |whole| &whole[whole.len - len..])
+        self.whole
+            .as_ref()
+            .map_or_else(|| &self.piece[..len], |whole| &whole.pages().bytes()[whole.len - len..whole.len])
     }
 }
 

@@ -6,13 +6,17 @@
 //!
 //! A [`Sender`] writes that, and a [`Decoder`] reads it. Once a chunk has matched its digest, the coding
 //! in which it came is [`Kept`] for a moment, so that it can go on without being coded again.
+//!
+//! On a fast, encrypted stream each answer is a [parcel](chainload_wire::Sealed). That is kept as it came, and so goes on without being sealed or copied either.
 
 mod alarm;
+mod coding;
 pub mod congestion;
 mod content;
 mod decoder;
 mod headroom;
 mod kept;
+mod pages;
 mod sender;
 pub mod socket_option;
 pub mod streams;
@@ -21,12 +25,13 @@ pub mod threads;
 use std::time::Duration;
 
 pub use chainload_codec::Effort;
+pub use coding::Coding;
 pub use content::Content;
 pub use decoder::Decoder;
 pub use headroom::Headroom;
 pub use headroom::{time_awake, time_queued};
-pub use kept::{Coding, Kept};
-pub use sender::Sender;
+pub use kept::Kept;
+pub use sender::{Answered, Sender};
 
 /// Raw bytes in a piece, unless the chunk ends first. A piece and its coding stay in a core's own cache
 /// while they are read, coded and sent.

@@ -1,6 +1,6 @@
 //! Sending one verified chunk, coded or bare.
 
-use std::io;
+use std::{io, ops::Range};
 
 use chainload_cache::Extent;
 use chainload_codec::{BLOCK_BYTES, Effort, room_to_encode};
@@ -25,6 +25,14 @@ pub struct Sender {
     write_bytes: usize,
     pub buffers: Buffers,
     count: Box<dyn Fn(u64, u64) + Send + Sync>,
+}
+
+pub enum Answered {
+    Afresh,
+    /// In the coding that came.
+    AsCoded,
+    /// In the parcel that came, which is to be held until the peer's receipt.
+    Lent(Coding),
 }
 
 /// The idle buffers for coded pieces. Each takes memory from its first use on.
@@ -60,15 +68,15 @@ impl Sender {
             self.pay(HEADER_BYTES, 0).await;
             connection.write_ahead(&[0; HEADER_BYTES]).await?;
         }
-        match (content, connection.is_encrypted()) {
-            (Content::Read(bytes), false) => self.send_bytes(connection, bytes).await?,
-            (Content::Cached(Extent { file, offset, .. }), false) => {
+        match (content, connection.in_the_clear()) {
+            (Content::Read(bytes), Some(_)) => self.send_bytes(connection, bytes).await?,
+            (Content::Cached(Extent { file, offset, .. }), Some(mut socket)) => {
                 for part in parts(0..raw.len(), self.write_bytes) {
                     self.pay(part.len(), part.len()).await;
-                    connection.send_file(file, offset + part.start as u64, part.len()).await?;
+                    socket.send_file(file, offset + part.start as u64, part.len()).await?;
                 }
             }
-            (_, true) => {
+            (_, None) => {
                 let batch_bytes = if connection.has_long_stride() { PIECE_BYTES } else { BLOCK_BYTES };
                 for part in parts(0..raw.len(), batch_bytes.min(self.write_bytes)) {
                     self.pay(part.len(), part.len()).await;
@@ -80,16 +88,71 @@ impl Sender {
         Ok(())
     }
 
-    /// For a receiver that takes a coding.
-    pub async fn send_coding(&self, connection: &mut Connection, coding: &Coding) -> io::Result<()> {
-        for (piece, framed) in parts(0..coding.raw_len, PIECE_BYTES).zip(coding.pieces()) {
-            self.send_piece(connection, framed, piece.len()).await?;
+    /// Answers a request on a chunk stream, with what was `kept` of the chunk if that will do. `is_parcel` says how the stream takes its answers.
+    pub async fn answer(
+        &self,
+        (connection, is_parcel): (&mut Connection, bool),
+        content: Content<'_>,
+        wanted: Option<Effort>,
+        kept: Option<Coding>,
+    ) -> io::Result<Answered> {
+        let could_shrink = |effort| Raw::new(content, false).is_promising(effort).unwrap_or(true);
+        let mut kept =
+            kept.filter(|it| (it.sealed.is_some() || it.has_shrunk()) && it.suits(wanted, could_shrink));
+        let can_carry = |it: &mut Coding| it.sealed.as_ref().is_some_and(|it| connection.can_carry(it));
+        if is_parcel && let Some(mut coding) = kept.take_if(can_carry) {
+            coding.is_lent = true;
+            return self.send_parcel(connection, &coding).await.map(|()| Answered::Lent(coding));
         }
-        Ok(())
+        if is_parcel {
+            connection.begin_parcel()?;
+        }
+        let answered = match kept.as_ref().and_then(|kept| Some((kept.plain()?, kept.raw_len))) {
+            Some((pieces, raw_len)) => {
+                self.send_pieces(connection, pieces, raw_len).await.map(|()| Answered::AsCoded)
+            }
+            None => {
+                drop(kept);
+                self.send_chunk(connection, content, wanted).await.map(|()| Answered::Afresh)
+            }
+        }?;
+        if is_parcel {
+            connection.end_parcel()?;
+        }
+        Ok(answered)
     }
 
     pub async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
         self.send_for(connection, bytes, bytes.len()).await
+    }
+
+    async fn send_parcel(&self, connection: &mut Connection, coding: &Coding) -> io::Result<()> {
+        let sealed = coding.sealed.as_ref().expect("it is a parcel");
+        let (mut socket, share) =
+            (connection.announce(sealed).await?, |of, part: &_| share(of, part, sealed.len));
+        for part in parts(0..sealed.len, self.write_bytes) {
+            self.pay(share(coding.len, &part), share(coding.raw_len, &part)).await;
+            socket.send_file(&coding.pages().file, part.start as u64, part.len()).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_pieces(
+        &self,
+        connection: &mut Connection,
+        mut pieces: &[u8],
+        raw_len: usize,
+    ) -> io::Result<()> {
+        for piece in parts(0..raw_len, PIECE_BYTES) {
+            let len = u32::from_le_bytes(*pieces.first_chunk().expect("it was decoded")) as usize;
+            self.send_piece(
+                connection,
+                pieces.split_off(..HEADER_BYTES + len).expect("likewise"),
+                piece.len(),
+            )
+            .await?;
+        }
+        Ok(())
     }
 
     async fn send_afresh(
@@ -126,9 +189,8 @@ impl Sender {
 
     /// Sends `bytes`, which stand for `raw_len` of a chunk's.
     async fn send_for(&self, connection: &mut Connection, bytes: &[u8], raw_len: usize) -> io::Result<()> {
-        let raw_before = |at| at * raw_len / bytes.len();
         for part in parts(0..bytes.len(), self.write_bytes) {
-            self.pay(part.len(), raw_before(part.end) - raw_before(part.start)).await;
+            self.pay(part.len(), share(raw_len, &part, bytes.len())).await;
             connection.write_all(&bytes[part]).await?;
         }
         connection.flush().await
@@ -139,6 +201,11 @@ impl Sender {
         self.throttle.take(wire_bytes).await;
         (self.count)(wire_bytes as u64, raw_bytes as u64);
     }
+}
+
+/// So much `of` something falls to one `part` of a `whole`. The parts' shares add up to all of it.
+fn share(of: usize, part: &Range<usize>, whole: usize) -> usize {
+    part.end * of / whole - part.start * of / whole
 }
 
 impl Default for Buffers {

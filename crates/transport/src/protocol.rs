@@ -23,6 +23,7 @@ pub enum Hello {
     Control(Digest),
     /// `Request`s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
+    /// If that is encrypted, each chunk goes in a parcel, and is answered by a [`RECEIPT`].
     Chunks { version: Digest, by: SocketAddr, is_bulk: bool },
     /// Answered by a length of four bytes, the manifest, and a frame with the version's verified names.
     Manifest(Digest),
@@ -54,6 +55,9 @@ pub struct Request {
     /// See [`Background::urgency`](chainload_traffic::Background::urgency).
     pub urgency: Option<u8>,
 }
+
+/// No request looks like it.
+pub const RECEIPT: [u8; 4] = [u8::MAX; 4];
 
 const CHUNK_BITS: u32 = 22;
 const _: () = assert!(MAX_CHUNKS <= 1 << CHUNK_BITS);
@@ -99,6 +103,7 @@ mod tests {
         for urgency in [None, Some(0), Some(u8::MAX)] {
             for coding in CODINGS {
                 let request = Request { chunk: MAX_CHUNKS - 1, coding, urgency };
+                assert_ne!(request.to_bytes(), RECEIPT);
                 assert_eq!(Request::from_bits(u32::from_le_bytes(request.to_bytes())), request);
             }
         }

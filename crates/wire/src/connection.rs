@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::halves::{ReadHalf, WriteHalf};
-use crate::records::{Opener, Sealer, Stride};
+use crate::records::{Opener, Sealed, Sealer, Stride};
 use crate::tls::{self, Encrypted};
 
 /// A byte stream to an authenticated agent.
@@ -28,6 +28,9 @@ pub struct Detached {
     tcp: std::net::TcpStream,
     session: Session,
 }
+
+/// The socket of a connection, for bytes that need no sealing: the link is in the clear, or they are a parcel's records.
+pub struct Unsealed<'a>(&'a mut TcpStream);
 
 struct Session {
     records: Option<Box<(Opener, Sealer)>>,
@@ -92,36 +95,70 @@ impl Connection {
         if self.is_encrypted() {
             return self.seal_ahead(bytes);
         }
-        let send = || Ok(rustix::net::send(&self.tcp, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
-        let taken = self.tcp.async_io(Interest::WRITABLE, send).await?;
-        self.write_all(&bytes[taken..]).await
+        Unsealed(&mut self.tcp).write_ahead(bytes).await
     }
 
     /// Encrypts the bytes now, and keeps them all for the next write or flush. Fails on a connection in the clear.
     pub fn seal_ahead(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.session.records.as_mut().ok_or(io::ErrorKind::Unsupported)?.1.write_ahead(bytes);
+        self.sealer()?.write_ahead(bytes);
         Ok(())
     }
 
-    /// Sends part of a file that is in memory, without copying it. Fails on an encrypted connection.
+    /// Until its end, all that is written goes in one [parcel](Sealed), which the peer must expect. Fails on a connection in the clear.
+    pub fn begin_parcel(&mut self) -> io::Result<()> {
+        self.sealer()?.begin_parcel()
+    }
+
+    pub fn end_parcel(&mut self) -> io::Result<()> {
+        self.sealer().map(Sealer::end_parcel)
+    }
+
+    /// Whether it is encrypted, and with the cipher of this parcel.
+    pub fn can_carry(&self, parcel: &Sealed) -> bool {
+        self.session.records.as_ref().is_some_and(|records| records.1.can_announce(&parcel.key))
+    }
+
+    /// Sends the secret of a parcel that it [can carry](Self::can_carry). The caller then sends all of its records.
+    pub async fn announce(&mut self, parcel: &Sealed) -> io::Result<Unsealed<'_>> {
+        self.flush().await?;
+        let record = self.sealer()?.announce(&parcel.key);
+        let mut socket = Unsealed(&mut self.tcp);
+        socket.write_ahead(&record).await.map(|()| socket)
+    }
+
+    /// `None` if it is encrypted.
+    pub fn in_the_clear(&mut self) -> Option<Unsealed<'_>> {
+        self.session.records.is_none().then_some(Unsealed(&mut self.tcp))
+    }
+
+    /// Takes the connection out of its runtime. Bytes in flight are kept.
+    pub fn detach(self) -> io::Result<Detached> {
+        Ok(Detached { tcp: self.tcp.into_std()?, session: self.session })
+    }
+
+    fn sealer(&mut self) -> io::Result<&mut Sealer> {
+        Ok(&mut self.session.records.as_mut().ok_or(io::ErrorKind::Unsupported)?.1)
+    }
+}
+
+impl Unsealed<'_> {
+    /// Sends part of a file that is in memory, without copying it.
     pub async fn send_file(&mut self, file: &File, mut offset: u64, len: usize) -> io::Result<()> {
-        if self.is_encrypted() {
-            return Err(io::ErrorKind::Unsupported.into());
-        }
         let end = offset + len as u64;
         while offset < end {
             let left = (end - offset) as usize;
-            let send = || Ok(rustix::fs::sendfile(&self.tcp, file, Some(&mut offset), left)?);
-            if self.tcp.async_io(Interest::WRITABLE, send).await? == 0 {
+            let send = || Ok(rustix::fs::sendfile(&*self.0, file, Some(&mut offset), left)?);
+            if self.0.async_io(Interest::WRITABLE, send).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
         Ok(())
     }
 
-    /// Takes the connection out of its runtime. Bytes in flight are kept.
-    pub fn detach(self) -> io::Result<Detached> {
-        Ok(Detached { tcp: self.tcp.into_std()?, session: self.session })
+    async fn write_ahead(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let send = || Ok(rustix::net::send(&*self.0, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        let taken = self.0.async_io(Interest::WRITABLE, send).await?;
+        self.0.write_all(&bytes[taken..]).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The two directions of a [`Connection`](crate::Connection), which can be used side by side.
 
+use std::any::Any;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -7,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, tcp};
 
-use crate::records::{Opener, Sealer};
+use crate::records::{Opener, Room, Sealed, Sealer};
 
 pub struct ReadHalf<'a> {
     pub(crate) tcp: tcp::ReadHalf<'a>,
@@ -23,6 +24,25 @@ impl ReadHalf<'_> {
     /// For socket options.
     pub fn tcp(&self) -> &TcpStream {
         self.tcp.as_ref()
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.opener.is_some()
+    }
+
+    /// What is read next comes in a parcel, whose records are to stay in `room`. Fails on a connection in the clear.
+    pub fn expect_parcel<T: Room>(&mut self, room: Option<T>) -> io::Result<()> {
+        let opener = self.opener.as_mut().ok_or(io::ErrorKind::Unsupported)?;
+        opener.expect_parcel(room.map(|room| Box::new(room) as _));
+        Ok(())
+    }
+
+    /// Due once all its content has been read. Gives the room back if the parcel fitted.
+    pub fn end_parcel<T: Room>(&mut self) -> io::Result<Option<(T, Sealed)>> {
+        let kept = self.opener.as_mut().ok_or(io::ErrorKind::Unsupported)?.end_parcel()?;
+        Ok(kept.map(|(room, sealed)| {
+            (*(room as Box<dyn Any>).downcast().expect("it is the room that was given"), sealed)
+        }))
     }
 
     /// Encrypted bytes that have left the socket. They can be read only as whole records, which on a poor link take long.

@@ -22,12 +22,13 @@ mod tls;
 mod tls_feed;
 mod version;
 
-pub use connection::{Connection, Detached};
+pub use connection::{Connection, Detached, Unsealed};
 pub use crowd::Crowd;
 pub use dialer::Dialer;
 pub use error::{SecurityError, WireError};
 pub use halves::{ReadHalf, WriteHalf};
 pub use listener::Listener;
+pub use records::{Room, Sealed};
 pub use route::Advertised;
 pub use security::{Secret, Security};
 pub use throttle::Throttle;

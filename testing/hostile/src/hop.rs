@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use chainload_codec::synthetic::{Format, Weights};
-use chainload_hop::{Decoder, Effort, Kept, PIECE_BYTES, Sender};
+use chainload_hop::{Answered, Coding, Content, Decoder, Effort, Kept, PIECE_BYTES, Sender};
 use chainload_model::Digest;
 use chainload_wire::{Advertised, Connection, Dialer, Listener, Security};
 use tokio::{
@@ -83,9 +83,9 @@ fn pieces(bytes: &[u8]) -> bool {
     kept.handle_verified(name, None);
     kept.take(name);
     decoder.expect(raw.len() as u32, true);
-    decoder.keep_for(&kept, Some(Effort::Full));
     let say = async |mut peer: Connection| {
         let mut sent_on = Vec::new();
+        peer.begin_parcel().and(peer.split().0.expect_parcel(None::<Coding>)).expect("it is encrypted");
         _ = peer
             .write_all(&answer)
             .await
@@ -94,26 +94,28 @@ fn pieces(bytes: &[u8]) -> bool {
         sent_on
     };
     let relay = async |mut connection: Connection| {
+        decoder.begin_keeping(&mut connection.split().0, &kept, Some(Effort::Full)).expect("it is encrypted");
         let mut left = &mut raw[..];
         while !left.is_empty() {
             let Ok(count) = decoder.read(&mut connection.split().0, left).await else { break };
             left = &mut left[count..];
         }
-        let (coding, sender) = (decoder.take_coding(), Sender::new(None, true, |_, _| {}));
-        if let Some(coding) = &coding {
-            assert!(left.is_empty() && answer.starts_with(coding), "what is kept is not what came");
-            sender.send_coding(&mut connection, coding).await.expect("it listens");
-        }
-        (left.is_empty(), coding)
+        let is_whole = left.is_empty();
+        let Ok(coding @ Some(_)) =
+            (if is_whole { decoder.end_keeping(&mut connection.split().0) } else { Ok(None) })
+        else {
+            return (is_whole, false);
+        };
+        let sender = Sender::new(None, true, |_, _| {});
+        let answered =
+            sender.answer((&mut connection, true), Content::Read(&raw), Some(Effort::Full), coding).await;
+        (is_whole, matches!(answered.expect("it listens"), Answered::Lent(_)))
     };
     let all = async |rig: &Rig| {
         let ([(peer, mut near), (ours, mut far)], mut relay) = (rig.call().await, relay);
         let carry = async move { copy_bidirectional(&mut near, &mut far).await };
-        let (sent_on, (is_whole, coding), _) = tokio::join!(say(peer), relay(ours), carry);
-        assert!(
-            coding.as_deref().unwrap_or_default().starts_with(&sent_on),
-            "what goes on is not what was kept"
-        );
+        let (sent_on, (is_whole, is_forwarded), _) = tokio::join!(say(peer), relay(ours), carry);
+        assert!(!is_forwarded || answer.starts_with(&sent_on), "what goes on is not what came");
         is_whole
     };
     RIG.with(|rig| rig.runtime.block_on(all(rig)))

@@ -13,7 +13,7 @@ use chainload_codec::{
     best, max_coded_len,
     synthetic::{Format, Weights},
 };
-use chainload_hop::{Content, Decoder, Effort, PIECE_BYTES};
+use chainload_hop::{Coding, Content, Decoder, Effort, PIECE_BYTES};
 use chainload_model::{Digest, FileEntry, Manifest};
 use chainload_transport::protocol::Request;
 use chainload_wire::{Dialer, Listener, Security};
@@ -72,19 +72,19 @@ impl Loader {
 
     /// All that it sends for the chunk.
     pub async fn answer(&self, takes_coding: bool) -> Vec<u8> {
-        self.answer_with(takes_coding.then_some(Effort::Full)).await
+        self.answer_with(takes_coding.then_some(Effort::Full), false).await
     }
 
-    pub async fn answer_with(&self, coding: Option<Effort>) -> Vec<u8> {
-        let hello = Hello::Chunks {
-            version: self.fill.manifest().digest(),
-            by: ([127, 0, 0, 1], 1).into(),
-            is_bulk: false,
-        };
+    pub async fn answer_with(&self, coding: Option<Effort>, is_bulk: bool) -> Vec<u8> {
+        let hello =
+            Hello::Chunks { version: self.fill.manifest().digest(), by: ([127, 0, 0, 1], 1).into(), is_bulk };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
         connection.write_all(&Request { chunk: 0, coding, urgency: Some(0) }.to_bytes()).await.unwrap();
         connection.shutdown().await.unwrap();
+        if is_bulk {
+            connection.split().0.expect_parcel(None::<Coding>).unwrap();
+        }
         connection.read_to_end(&mut answer).await.unwrap();
         answer
     }

@@ -2,10 +2,10 @@
 
 use chainload_chain::{Event, Outcome, Source};
 use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
-use chainload_hop::PIECE_BYTES;
+use chainload_hop::{Coding, PIECE_BYTES};
 use chainload_origin::fill;
 use chainload_store::{Stretch, pack_chunk};
-use chainload_transport::{Pipe, Transport};
+use chainload_transport::{Pipe, Transport, protocol::RECEIPT};
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -39,13 +39,16 @@ async fn pass_on_with(effort: Effort, raw: &[u8], pieces: &[&[u8]]) -> (Outcome,
     tokio::spawn(async move {
         let mut stream = peer.accept().await;
         frame::read::<Hello>(&mut stream, 1 << 10).await?;
-        while stream.read_u32_le().await.is_ok() {
-            stream.write_all(&answer).await.and(stream.flush().await)?;
+        while let Ok(word) = stream.read_u32_le().await {
+            if word.to_le_bytes() != RECEIPT {
+                stream.begin_parcel()?;
+                stream.write_all(&answer).await.and(stream.flush().await).and(stream.end_parcel())?;
+            }
         }
         std::io::Result::Ok(())
     });
     let Some(Input::Event(Event::Fetched(_, _, outcome))) = inputs.recv().await else { panic!("no outcome") };
-    (outcome, [loader.answer_with(Some(effort)).await, loader.answer_with(Some(effort)).await])
+    (outcome, [loader.answer_with(Some(effort), true).await, loader.answer_with(Some(effort), true).await])
 }
 
 /// A chunk, and its pieces as we would code them.
@@ -136,6 +139,6 @@ async fn a_packs_blocks_go_on_as_pieces_but_only_if_the_chunk_is_right() {
         job.coding = kept.room_for(job.chunk.len);
         let stretch = Stretch { path: "pack".into(), offset: 0, len, unpacks_to: Some(raw.len() as u32) };
         assert_eq!(fill(&mut job, &loader.relay.storage.store, &stretch, false).await.is_ok(), flip == 0);
-        assert!(job.coding.as_deref() == (flip == 0).then_some(&pieces.concat()[..]));
+        assert!(job.coding.as_ref().and_then(Coding::plain) == (flip == 0).then_some(&pieces.concat()[..]));
     }
 }

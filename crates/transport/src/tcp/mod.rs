@@ -1,6 +1,7 @@
 //! Chunks over TCP: `pipe` fetches them, and `server` answers.
 
 mod pipe;
+mod requests;
 mod server;
 
 use std::{net::SocketAddr, sync::Arc};

@@ -25,7 +25,7 @@ use tokio::{
 use crate::{
     allowance::Use,
     job::Job,
-    protocol::{Hello, Request},
+    protocol::{Hello, RECEIPT, Request},
     tcp::Tcp,
     transport::Transport,
 };
@@ -145,6 +145,14 @@ async fn stream(
     let headroom = is_bulk.then(|| Mutex::new(Headroom::new(connection.is_encrypted())));
     let (mut decoder, kept) = (Decoder::default(), is_bulk.then(|| tcp.codings.keep()));
     let (mut reader, mut writer) = connection.split();
+    let (words, mut unsent) = mpsc::unbounded_channel::<Vec<u8>>();
+    let write = async {
+        while let Some(words) = unsent.recv().await {
+            writer.write_all(&words).await?;
+            writer.flush().await?;
+        }
+        Ok(())
+    };
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
@@ -159,8 +167,7 @@ async fn stream(
             let request = |job: &Job| Request { chunk: job.id, coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, coding, Instant::now())));
-            writer.write_all(&requests).await?;
-            writer.flush().await?;
+            _ = words.send(requests);
         }
         Ok(())
     };
@@ -180,12 +187,18 @@ async fn stream(
                 false => None,
             };
             decoder.expect(job.chunk.len, coding.is_some());
-            kept.iter().for_each(|kept| decoder.keep_for(kept, coding));
-            let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
-            let (wire_bytes, coding) = (decoder.take_wire_bytes(), decoder.take_coding());
-            tcp.traffic.counters.add(Count::WireReceivedBytes, wire_bytes);
-            if let Some(kept) = kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
-                kept.handle_verified((version, job.id), coding);
+            kept.iter().try_for_each(|kept| decoder.begin_keeping(&mut reader, kept, coding))?;
+            let mut received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
+            tcp.traffic.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
+            if let Some(kept) = kept.as_ref().filter(|_| received.is_ok()) {
+                received = decoder.end_keeping(&mut reader).map(|coding| {
+                    if job.outcome == Outcome::Landed {
+                        kept.handle_verified((version, job.id), coding);
+                    }
+                });
+                if reader.is_encrypted() {
+                    _ = words.send(RECEIPT.into());
+                }
             }
             if received.is_ok() && job.wants_second_try() {
                 tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");
@@ -213,6 +226,7 @@ async fn stream(
     };
     tokio::select! {
         result = ask => result,
+        result = write => result,
         result = receive => result,
     }
 }

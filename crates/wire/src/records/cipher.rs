@@ -49,6 +49,10 @@ impl Cipher {
         Self { key_bytes, key, iv, records: 0, next_secret }
     }
 
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
+    }
+
     /// Writes a whole record at `start` in `records`, which grows if it must. Returns where that ends.
     pub fn seal(&mut self, content: &[u8], records: &mut Vec<u8>, start: usize) -> usize {
         let end = start + HEADER_BYTES + content.len() + TAG_BYTES;

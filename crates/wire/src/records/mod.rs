@@ -10,12 +10,15 @@
 
 mod cipher;
 mod opener;
+mod parcel;
 mod sealer;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use cipher::Cipher;
 pub(crate) use opener::Opener;
+pub(crate) use parcel::ParcelKey;
+pub use parcel::{Room, Sealed};
 pub(crate) use sealer::Sealer;
 
 const HEADER_BYTES: usize = size_of::<u32>();

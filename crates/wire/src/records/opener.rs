@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
 use super::cipher::Forged;
-use super::{Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, Stride, TAG_BYTES};
+use super::{Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, ParcelKey, Room, Sealed, Stride, TAG_BYTES};
 
 thread_local! {
     /// The buffer that was last emptied, which is still in the CPU's cache.
@@ -18,26 +18,61 @@ thread_local! {
 
 /// It has a buffer only while there are bytes in it. A planner has thousands of idle connections.
 pub(crate) struct Opener {
-    cipher: Cipher,
+    link: Cipher,
+    parcel: Parcel,
     pub stride: Stride,
     buffer: Vec<u8>,
-    /// What is left in `buffer` of a record that did not fit where it was wanted, and so was opened in place.
+    /// While a parcel is being kept, records arrive here and stay, and `buffer` has only what is `opened`.
+    tape: Option<Tape>,
+    /// What is left in `buffer` of a record that did not fit where it was wanted.
     opened: Range<usize>,
-    /// Where the next record begins in `buffer`.
+    /// Where the next record begins, on the tape or else in `buffer`.
     next: usize,
     /// Whoever forges a record gets one try.
     is_broken: bool,
 }
 
+enum Parcel {
+    None,
+    /// The link's next record has its secret.
+    Due(Option<Box<dyn Room>>),
+    Open(ParcelKey, Cipher),
+}
+
+struct Tape {
+    room: Box<dyn Room>,
+    filled: usize,
+}
+
 impl Opener {
     /// `first` came with the end of the handshake.
-    pub fn new(cipher: Cipher, first: Vec<u8>) -> Self {
-        Self { cipher, stride: Stride::SHORT, buffer: first, opened: 0..0, next: 0, is_broken: false }
+    pub fn new(link: Cipher, first: Vec<u8>) -> Self {
+        let (parcel, stride) = (Parcel::None, Stride::SHORT);
+        Self { link, parcel, stride, buffer: first, tape: None, opened: 0..0, next: 0, is_broken: false }
     }
 
     /// Those that have been taken from the socket.
     pub fn unopened_bytes(&self) -> usize {
-        self.buffer.len() - self.next
+        self.tape.as_ref().map_or(self.buffer.len(), |tape| tape.filled) - self.next
+    }
+
+    pub fn expect_parcel(&mut self, room: Option<Box<dyn Room>>) {
+        self.is_broken |= !self.opened.is_empty() || !matches!(self.parcel, Parcel::None);
+        self.parcel = Parcel::Due(room);
+    }
+
+    /// Gives its records, if there was room for them. Fails if they hold more than has been read.
+    pub fn end_parcel(&mut self) -> io::Result<Option<(Box<dyn Room>, Sealed)>> {
+        match std::mem::replace(&mut self.parcel, Parcel::None) {
+            Parcel::Open(key, _) if self.opened.is_empty() && !self.is_broken => {
+                let len = self.next;
+                Ok(self.stop_tape().map(|room| (room, Sealed { key, len })))
+            }
+            _ => {
+                self.is_broken = true;
+                Err(io::Error::new(io::ErrorKind::InvalidData, "a parcel does not end with its chunk"))
+            }
+        }
     }
 
     pub fn poll_read(
@@ -47,7 +82,7 @@ impl Opener {
         out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let polled = self.poll_content(socket, cx, out);
-        if self.opened.is_empty() && self.unopened_bytes() == 0 {
+        if self.opened.is_empty() && self.unopened_bytes() == 0 && self.tape.is_none() {
             let mut buffer = std::mem::take(&mut self.buffer);
             (self.opened, self.next) = (0..0, 0);
             if buffer.capacity() >= self.stride.buffer_bytes() {
@@ -74,8 +109,7 @@ impl Opener {
                 let cause = "an encrypted record was altered on its way";
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, cause)));
             }
-            self.make_room();
-            if ready!(pin!(socket.read_buf(&mut self.buffer)).poll(cx))? == 0 {
+            if ready!(self.poll_socket(socket, cx))? == 0 {
                 let is_cut = self.unopened_bytes() > 0;
                 return Poll::Ready(if is_cut { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) });
             }
@@ -89,34 +123,85 @@ impl Opener {
             let count = self.opened.len().min(out.remaining());
             out.put_slice(&self.buffer[self.opened.start..][..count]);
             self.opened.start += count;
-            let unopened = self.buffer[self.next..].split_first_chunk_mut();
-            let Some((header, rest)) = unopened.filter(|_| out.remaining() > 0) else { return Ok(()) };
+            if out.remaining() == 0 {
+                return Ok(());
+            }
+            let (arrived, aside) = match &mut self.tape {
+                Some(tape) => (&mut tape.room.bytes()[..tape.filled], Some(&mut self.buffer)),
+                None => (&mut self.buffer[..], None),
+            };
+            let Some((header, rest)) = arrived[self.next..].split_first_chunk_mut() else { return Ok(()) };
             let len @ 1..=MAX_CONTENT_BYTES = u32::from_le_bytes(*header) as usize else {
                 return Err(Forged);
             };
             let Some(record) = rest.get_mut(..len + TAG_BYTES) else { return Ok(()) };
             let ((sealed, tag), start) = (record.split_at_mut(len), self.next + HEADER_BYTES);
+            let cipher = match &mut self.parcel {
+                Parcel::None => &mut self.link,
+                Parcel::Open(_, cipher) => cipher,
+                Parcel::Due(room) => {
+                    self.link.open(sealed, tag, None)?;
+                    let (key, room) = (ParcelKey::sent_under(&self.link, sealed)?, room.take());
+                    self.next = start + len + TAG_BYTES;
+                    self.parcel = Parcel::Open(key.clone(), key.cipher());
+                    room.into_iter().for_each(|room| self.start_tape(room));
+                    continue;
+                }
+            };
             if len <= out.remaining() {
-                self.cipher.open(sealed, tag, Some(out.initialize_unfilled_to(len)))?;
+                cipher.open(sealed, tag, Some(out.initialize_unfilled_to(len)))?;
                 out.advance(len);
             } else if out.remaining() < wanted {
                 // The next read may have room for it, which saves a copy.
                 return Ok(());
+            } else if let Some(aside) = aside {
+                aside.resize(len, 0);
+                cipher.open(sealed, tag, Some(aside))?;
+                self.opened = 0..len;
             } else {
-                self.cipher.open(sealed, tag, None)?;
+                cipher.open(sealed, tag, None)?;
                 self.opened = start..start + len;
             }
             self.next = start + len + TAG_BYTES;
         }
     }
 
-    /// All that the buffer holds by now is the start of one record.
-    fn make_room(&mut self) {
+    /// All that is unopened by now is the start of one record.
+    fn poll_socket(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        cx: &mut Context,
+    ) -> Poll<io::Result<usize>> {
+        if let Some(Tape { room, filled }) = &mut self.tape
+            && let spare @ [_, ..] = &mut room.bytes()[*filled..]
+        {
+            let len = spare.len().min(self.stride.buffer_bytes());
+            return pin!(socket.read(&mut spare[..len])).poll(cx).map_ok(|count| (*filled += count, count).1);
+        }
+        self.stop_tape();
         if self.buffer.capacity() == 0 {
             self.buffer = SPARE.take();
         }
         self.buffer.drain(..self.next);
         (self.opened, self.next) = (0..0, 0);
-        self.buffer.reserve_exact(self.stride.buffer_bytes() - self.buffer.len());
+        self.buffer.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.buffer.len()));
+        pin!(socket.read_buf(&mut self.buffer)).poll(cx)
+    }
+
+    /// Moves what is unopened to the start of `room`, if it fits.
+    fn start_tape(&mut self, mut room: Box<dyn Room>) {
+        let unopened = &self.buffer[self.next..];
+        let Some(place) = room.bytes().get_mut(..unopened.len()) else { return };
+        place.copy_from_slice(unopened);
+        (self.tape, self.opened, self.next) = (Some(Tape { room, filled: unopened.len() }), 0..0, 0);
+    }
+
+    /// Moves what is unopened back to `buffer`.
+    fn stop_tape(&mut self) -> Option<Box<dyn Room>> {
+        let Tape { mut room, filled } = self.tape.take()?;
+        self.buffer.clear();
+        self.buffer.extend_from_slice(&room.bytes()[self.next..filled]);
+        (self.opened, self.next) = (0..0, 0);
+        Some(room)
     }
 }

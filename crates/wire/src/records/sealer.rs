@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::AsyncWrite;
 
-use super::{Cipher, Stride};
+use super::{Cipher, ParcelKey, Stride};
 
 thread_local! {
     /// The buffer that was last emptied, which is still in the CPU's cache.
@@ -16,7 +16,9 @@ thread_local! {
 
 /// It has a buffer only while there are bytes in it. A planner has thousands of idle connections.
 pub(crate) struct Sealer {
-    cipher: Cipher,
+    link: Cipher,
+    /// It seals in place of `link`.
+    parcel: Option<Cipher>,
     pub stride: Stride,
     /// It keeps its length from one use to the next, so that it need not be zeroed. The records end at `sealed`.
     records: Vec<u8>,
@@ -27,15 +29,41 @@ pub(crate) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(cipher: Cipher) -> Self {
+    pub fn new(link: Cipher) -> Self {
         Self {
-            cipher,
+            link,
+            parcel: None,
             stride: Stride::SHORT,
             records: Vec::new(),
             sealed: 0,
             sent: 0,
             is_holding_back: false,
         }
+    }
+
+    pub fn begin_parcel(&mut self) -> io::Result<()> {
+        assert!(self.parcel.is_none(), "parcels do not nest");
+        let key = ParcelKey::draw_for(&self.link)?;
+        self.write_ahead(&key.secret);
+        self.parcel = Some(key.cipher());
+        Ok(())
+    }
+
+    pub fn end_parcel(&mut self) {
+        self.parcel = None;
+    }
+
+    /// Whether a parcel under this key is as strong as the link.
+    pub fn can_announce(&self, key: &ParcelKey) -> bool {
+        key.key_bytes == self.link.key_bytes()
+    }
+
+    /// The record that goes before a parcel which is already sealed. The caller sends both, once all else has been flushed.
+    pub fn announce(&mut self, key: &ParcelKey) -> Vec<u8> {
+        assert!(self.parcel.is_none() && self.sealed == 0 && self.can_announce(key));
+        let mut record = Vec::new();
+        self.link.seal(&key.secret, &mut record, 0);
+        record
     }
 
     /// They go with the next write or flush.
@@ -45,7 +73,8 @@ impl Sealer {
             self.records.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.records.len()));
         }
         for content in bytes.chunks(self.stride.record_bytes) {
-            self.sealed = self.cipher.seal(content, &mut self.records, self.sealed);
+            self.sealed =
+                self.parcel.as_mut().unwrap_or(&mut self.link).seal(content, &mut self.records, self.sealed);
         }
         self.is_holding_back = true;
     }

@@ -120,3 +120,111 @@ fn records_are_as_documented_before_and_after_the_key_changes() {
         }
     }
 }
+
+impl Room for Vec<u8> {
+    fn bytes(&mut self) -> &mut [u8] {
+        self
+    }
+}
+
+/// The link's record with the secret.
+const ANNOUNCEMENT_BYTES: usize = HEADER_BYTES + 32 + TAG_BYTES;
+
+type Records = (Vec<u8>, Sealed);
+
+/// One link's parcels.
+fn parcels(contents: &[&[u8]]) -> Vec<Vec<u8>> {
+    let mut sealer = Sealer::new(cipher());
+    Vec::from_iter(contents.iter().map(|content| {
+        let mut wire = Vec::new();
+        sealer.begin_parcel().unwrap();
+        sealer.write_ahead(content);
+        sealer.end_parcel();
+        now(|cx| sealer.poll_flush(&mut wire, cx)).unwrap();
+        wire
+    }))
+}
+
+/// Its content, and its records if they fitted in the room.
+fn open_parcel(
+    (opener, socket): &mut (Opener, impl tokio::io::AsyncRead + Unpin),
+    (len, read_bytes): (usize, usize),
+    room_bytes: usize,
+) -> io::Result<(Vec<u8>, Option<Records>)> {
+    let (mut content, mut filled) = (vec![0; len], 0);
+    opener.expect_parcel(Some(Box::new(vec![0u8; room_bytes])));
+    while filled < len {
+        let mut out = ReadBuf::new(&mut content[filled..len.min(filled + read_bytes)]);
+        now(|cx| opener.poll_read(socket, cx, &mut out))?;
+        filled += std::num::NonZero::new(out.filled().len()).ok_or(ErrorKind::UnexpectedEof)?.get();
+    }
+    Ok((
+        content,
+        opener.end_parcel()?.map(|(mut room, sealed)| (room.bytes()[..sealed.len].to_vec(), sealed)),
+    ))
+}
+
+proptest! {
+    #[test]
+    fn a_parcel_is_kept_as_it_came_if_it_fits_and_then_opens_on_another_link(
+        sizes in vec((prop_oneof![1..100usize, 1..200_000usize], 0..400_000usize), 1..4),
+        early: Index,
+        read_bytes in prop_oneof![50..100usize, 100..400_000usize],
+    ) {
+        let mut noise = blake3::Hasher::new().finalize_xof();
+        let mut contents = Vec::from_iter(sizes.iter().map(|&(len, _)| vec![0; len]));
+        contents.iter_mut().for_each(|content| noise.fill(content));
+        let parcels = parcels(&Vec::from_iter(contents.iter().map(Vec::as_slice)));
+        let wire = parcels.concat();
+        let (before, after) = wire.split_at(early.index(wire.len()));
+        let mut link = (Opener::new(cipher(), Vec::new()), before.chain(after));
+        for (((len, room_bytes), content), parcel) in sizes.into_iter().zip(contents).zip(&parcels) {
+            let (read, kept) = open_parcel(&mut link, (len, read_bytes), room_bytes)?;
+            prop_assert!(read == content);
+            let Some((records, sealed)) = kept else {
+                prop_assert!(room_bytes < parcel.len().max(Stride::LONG.buffer_bytes()));
+                continue;
+            };
+            prop_assert!(records == parcel[ANNOUNCEMENT_BYTES..]);
+            let next = [Sealer::new(Cipher::new(16, &[2; 32])).announce(&sealed.key), records].concat();
+            let mut next = (Opener::new(Cipher::new(16, &[2; 32]), Vec::new()), &next[..]);
+            prop_assert!(open_parcel(&mut next, (len, read_bytes), 0)?.0 == content);
+        }
+    }
+
+    #[test]
+    fn a_parcel_with_any_bit_flipped_is_refused(at: Index, bit in 0..8u8, room_bytes in 0..200usize) {
+        let mut wire = parcels(&[b"aaaa"]).concat();
+        let at = at.index(wire.len());
+        wire[at] ^= 1 << bit;
+        let mut link = (Opener::new(cipher(), Vec::new()), &wire[..]);
+        prop_assert!(open_parcel(&mut link, (4, 4), room_bytes).is_err());
+    }
+}
+
+#[test]
+fn a_parcel_opens_only_after_its_own_secret_and_must_end_where_its_reader_does() {
+    let [a, b] = parcels(&[b"aaaa", b"aaaa"]).try_into().unwrap();
+    let swapped = [&a[..ANNOUNCEMENT_BYTES], &b[ANNOUNCEMENT_BYTES..]].concat();
+    let (bare, short_secret) = (a[ANNOUNCEMENT_BYTES..].to_vec(), records(&[b"a", b"aaaa"]).concat());
+    for (wire, len, is_sound) in [
+        (&a, 4, true),
+        (&a, 3, false),
+        (&b, 4, false),
+        (&swapped, 4, false),
+        (&bare, 4, false),
+        (&short_secret, 4, false),
+    ] {
+        let mut link = (Opener::new(cipher(), Vec::new()), &wire[..]);
+        assert_eq!(open_parcel(&mut link, (len, 4), 100).is_ok(), is_sound);
+    }
+}
+
+#[test]
+fn a_parcel_does_not_go_on_over_a_link_with_a_stronger_cipher() {
+    let key = ParcelKey::draw_for(&cipher()).unwrap();
+    assert_eq!(
+        [16, 32].map(|bytes| Sealer::new(Cipher::new(bytes, &[1; 32])).can_announce(&key)),
+        [true, false]
+    );
+}

@@ -24,7 +24,7 @@ async fn part_of_a_file_arrives_intact_between_two_frames() {
             frame::write(&mut far, "before").await.unwrap();
             match far.is_encrypted() {
                 true => far.write_all(part).await.unwrap(),
-                false => far.send_file(&file, 7, part.len()).await.unwrap(),
+                false => far.in_the_clear().unwrap().send_file(&file, 7, part.len()).await.unwrap(),
             }
             frame::write(&mut far, "after").await.unwrap();
         };
@@ -37,9 +37,11 @@ async fn part_of_a_file_arrives_intact_between_two_frames() {
         };
         tokio::join!(send, receive);
 
-        let past_the_end = far.send_file(&file, content.len() as u64 - 1, 2).await;
-        let refusal = if far.is_encrypted() { ErrorKind::Unsupported } else { ErrorKind::UnexpectedEof };
-        assert_eq!(past_the_end.unwrap_err().kind(), refusal);
+        assert_eq!(far.is_encrypted(), far.in_the_clear().is_none());
+        if let Some(mut socket) = far.in_the_clear() {
+            let past_the_end = socket.send_file(&file, content.len() as u64 - 1, 2).await;
+            assert_eq!(past_the_end.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        }
     }
 }
 

@@ -1,0 +1,187 @@
+//! A whole chunk as it came, in a buffer from the agent's pool.
+
+use std::sync::Arc;
+
+use chainload_codec::Effort;
+use chainload_wire::{Room, Sealed};
+use parking_lot::Mutex;
+
+use crate::{
+    HEADER_BYTES, PIECE_BYTES,
+    pages::{HUGE_PAGE_BYTES, Pages},
+};
+
+/// For all buffers, in use or not. At 24 GB/s that lasts 28 ms, which is about a follower's window.
+pub(crate) const MAX_BYTES: usize = 640 << 20;
+/// A coding that leaves more of its chunk's size has saved nothing to speak of. FP16 leaves 0.86.
+const MAX_SIZE: f64 = 0.9;
+
+/// Either the pieces with their headers, or the parcel that held the whole answer.
+pub struct Coding {
+    /// `None` only while it is dropped.
+    pages: Option<Pages>,
+    /// Of the pieces with their headers.
+    pub(crate) len: usize,
+    pub(crate) raw_len: usize,
+    pub(crate) sealed: Option<Sealed>,
+    /// What we asked for.
+    pub(crate) asked: Option<Effort>,
+    pub(crate) has_quick_piece: bool,
+    /// A socket may still hold its pages, which are then never written again.
+    pub(crate) is_lent: bool,
+    /// Where the piece that blocks are being added to begins, after its header.
+    last_piece: usize,
+    home: Arc<Pool>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool(Mutex<Stock>);
+
+#[derive(Default)]
+struct Stock {
+    /// The last to come back is the next to be filled, since the CPU may still have it cached.
+    idle: Vec<Pages>,
+    total_bytes: usize,
+}
+
+impl Pool {
+    pub fn take(self: &Arc<Self>, raw_len: usize) -> Option<Coding> {
+        let needed = max_sealed_len(raw_len);
+        let needed = needed.max((needed + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
+        let pages = Some(self.pages_for(needed.max(2 * PIECE_BYTES))?);
+        let (len, sealed, has_quick_piece, is_lent, last_piece) = Default::default();
+        let (asked, home) = (Some(Effort::Full), self.clone());
+        Some(Coding { pages, len, raw_len, sealed, asked, has_quick_piece, is_lent, last_piece, home })
+    }
+
+    #[cfg(test)]
+    pub fn total_bytes(&self) -> usize {
+        self.0.lock().total_bytes
+    }
+
+    fn pages_for(&self, needed: usize) -> Option<Pages> {
+        let mut stock = self.0.lock();
+        if let Some(place) = stock.idle.iter().rposition(|it| it.bytes().len() >= needed) {
+            return Some(stock.idle.remove(place));
+        }
+        while stock.total_bytes + charge(needed) > MAX_BYTES {
+            stock.total_bytes -= charge(stock.idle.pop()?.bytes().len());
+        }
+        stock.total_bytes += charge(needed);
+        drop(stock);
+        Pages::new(needed).inspect_err(|_| self.0.lock().total_bytes -= charge(needed)).ok()
+    }
+}
+
+/// A record of 16 KiB adds 20 bytes, and each piece has a record for its header. A parcel of far smaller ones is not worth sending on.
+pub(crate) fn max_sealed_len(len: usize) -> usize {
+    len + len / 512 + 4096
+}
+
+/// Each buffer has a descriptor, so a small one counts for more.
+fn charge(len: usize) -> usize {
+    len.max(HUGE_PAGE_BYTES)
+}
+
+impl Coding {
+    /// The pieces with their headers, unless it is sealed.
+    pub fn plain(&self) -> Option<&[u8]> {
+        self.sealed.is_none().then(|| &self.pages().bytes()[..self.len])
+    }
+
+    /// Adds the coding of the chunk's block that begins at `offset`. They come in order, and none is longer than a stored block.
+    pub fn push_block(&mut self, offset: usize, coded: &[u8]) {
+        if offset.is_multiple_of(PIECE_BYTES) {
+            self.len += HEADER_BYTES;
+            self.last_piece = self.len;
+        }
+        let (piece, block) = (self.last_piece, self.len);
+        self.len += coded.len();
+        let header = ((self.len - piece) as u32).to_le_bytes();
+        self.bytes()[block..][..coded.len()].copy_from_slice(coded);
+        self.bytes()[piece - HEADER_BYTES..piece].copy_from_slice(&header);
+    }
+
+    /// Due once the peer has said that it has read all of it.
+    pub fn handle_receipt(mut self) {
+        self.is_lent = false;
+    }
+
+    /// Whether it may answer a request for `wanted`. `could_shrink` says whether the chunk would, with some effort.
+    pub(crate) fn suits(&self, wanted: Option<Effort>, could_shrink: impl FnOnce(Effort) -> bool) -> bool {
+        let (Some(wanted), Some(asked)) = (wanted, self.asked) else { return wanted == self.asked };
+        // If we asked for the quick coding, we have no CPU to make a better one.
+        let effort = if asked == Effort::Quick { asked } else { wanted };
+        if self.has_shrunk() {
+            effort == Effort::Quick || !self.has_quick_piece
+        } else {
+            !could_shrink(effort)
+        }
+    }
+
+    pub(crate) fn has_shrunk(&self) -> bool {
+        self.len as f64 <= self.raw_len as f64 * MAX_SIZE
+    }
+
+    pub(crate) fn pages(&self) -> &Pages {
+        self.pages.as_ref().expect("it has not been dropped")
+    }
+}
+
+impl Room for Coding {
+    fn bytes(&mut self) -> &mut [u8] {
+        self.pages.as_mut().expect("it has not been dropped").bytes_mut()
+    }
+}
+
+impl Drop for Coding {
+    fn drop(&mut self) {
+        match self.pages.take() {
+            Some(pages) if self.is_lent => self.home.0.lock().total_bytes -= charge(pages.bytes().len()),
+            pages => self.home.0.lock().idle.extend(pages),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_coding_is_made_afresh_only_if_that_would_save_bytes_and_we_have_cpu_for_it() {
+        let (pool, quick, full) = (Arc::<Pool>::default(), Some(Effort::Quick), Some(Effort::Full));
+        // What we asked for, the size that came, whether that is quick, the least effort that shrinks the chunk, and whom it suits.
+        for (asked, len, has_quick_piece, shrinks_with, expected) in [
+            (full, 67, false, quick, [false, true, true]),
+            (full, 75, true, quick, [false, true, false]),
+            (quick, 75, true, quick, [false, true, true]),
+            (quick, 100, false, quick, [false, false, false]),
+            (quick, 100, false, full, [false, true, true]),
+            (full, 100, false, full, [false, true, false]),
+            (full, 100, false, None, [false, true, true]),
+            (None, 100, false, quick, [true, false, false]),
+        ] {
+            let mut coding = pool.take(100).unwrap();
+            (coding.asked, coding.len, coding.has_quick_piece) = (asked, len, has_quick_piece);
+            let could_shrink = |effort| shrinks_with == quick || shrinks_with == Some(effort);
+            let found = [None, quick, full].map(|wanted| coding.suits(wanted, could_shrink));
+            assert_eq!(found, expected, "{asked:?}, {len}, {shrinks_with:?}");
+        }
+    }
+
+    #[test]
+    fn pages_that_a_socket_may_hold_are_filled_again_only_after_a_receipt() {
+        let pool = Arc::<Pool>::default();
+        for has_receipt in [false, true] {
+            let mut coding = pool.take(100).unwrap();
+            (coding.bytes()[0], coding.is_lent) = (7, true);
+            if has_receipt {
+                coding.handle_receipt()
+            } else {
+                drop(coding)
+            }
+            assert_eq!(pool.take(100).unwrap().bytes()[0] == 7, has_receipt);
+            assert_eq!(pool.total_bytes(), HUGE_PAGE_BYTES);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Memory that a socket can send without copying it: a file that has no name, mapped once.
+//!
+//! A socket holds such pages until its peer has read them. Dropping them meanwhile is safe, but writing to them would change what is sent.
+
+use std::{ffi::c_void, fs::File, io, ptr};
+
+use chainload_wire::reserve::outside_reserve;
+use rustix::{
+    fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create},
+    mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap},
+};
+
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Since Linux 6.1.
+const MADV_COLLAPSE: libc::c_int = 25;
+
+pub struct Pages {
+    pub file: File,
+    /// A huge page longer than the file, which is mapped inside it at such a page's boundary.
+    reserved: *mut c_void,
+    len: usize,
+}
+
+#[allow(unsafe_code, reason = "it holds a pointer")]
+// SAFETY: it owns its mapping as a `Box` owns its bytes.
+unsafe impl Send for Pages {}
+#[allow(unsafe_code, reason = "it holds a pointer")]
+// SAFETY: as above.
+unsafe impl Sync for Pages {}
+
+#[allow(unsafe_code, reason = "no safe wrapper maps a file at a huge page's boundary")]
+impl Pages {
+    /// As much as can be is in huge pages, since small ones cost as much to send and to receive as a copy does.
+    pub fn new(len: usize) -> io::Result<Self> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = File::from(outside_reserve(memfd_create("chainload-kept", flags)?)?);
+        file.set_len(len as u64)?;
+        fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        // SAFETY: the kernel chooses addresses that nothing else uses.
+        let reserved = unsafe {
+            mmap_anonymous(ptr::null_mut(), len + HUGE_PAGE_BYTES, ProtFlags::empty(), MapFlags::PRIVATE)
+        }?;
+        let mut pages = Self { file, reserved, len };
+        let (start, access) = (pages.start().cast(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: this replaces only a part of what has just been reserved.
+        unsafe { mmap(start, len, access, MapFlags::SHARED | MapFlags::FIXED, &pages.file, 0) }?;
+        // The kernel leaves alone a stretch that has no page at all.
+        pages.bytes_mut().chunks_exact_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0);
+        // SAFETY: the range is mapped, and this changes none of its bytes. If it fails, small pages will do.
+        unsafe { libc::madvise(start, len - len % HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+        Ok(pages)
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: these are mapped for as long as `self` lives. The file cannot shrink, and only this mapping writes it.
+        unsafe { std::slice::from_raw_parts(self.start(), self.len) }
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as above.
+        unsafe { std::slice::from_raw_parts_mut(self.start(), self.len) }
+    }
+
+    fn start(&self) -> *mut u8 {
+        self.reserved.cast::<u8>().map_addr(|start| start.next_multiple_of(HUGE_PAGE_BYTES))
+    }
+}
+
+impl Drop for Pages {
+    #[allow(unsafe_code, reason = "it undoes `new`")]
+    fn drop(&mut self) {
+        // SAFETY: nothing borrows the mapping any more.
+        _ = unsafe { munmap(self.reserved, self.len + HUGE_PAGE_BYTES) };
+    }
+}

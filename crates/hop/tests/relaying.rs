@@ -1,0 +1,103 @@
+//! A chunk crosses two fast streams, with a relay between them.
+
+use std::os::fd::AsFd;
+
+use chainload_codec::synthetic::{Format, Weights};
+use chainload_hop::{Answered, Coding, Content, Decoder, Effort, Kept, PIECE_BYTES, Sender};
+use chainload_model::Digest;
+use chainload_wire::{Connection, Dialer, Listener, Security};
+use tokio::io::AsyncReadExt;
+
+const LEN: usize = 5 * PIECE_BYTES + 777;
+
+/// The receiver's end, and the sender's.
+async fn stream(is_encrypted: bool) -> (Connection, Connection) {
+    let security =
+        if is_encrypted { Security::default() } else { Security::default().trusting_the_network() };
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone()).unwrap();
+    let (dialer, addr) = (Dialer::new(security, None), listener.local_addr());
+    let (mut near, mut far) = tokio::join!(async { dialer.dial(addr).await.unwrap() }, listener.accept());
+    near.lengthen_stride();
+    far.lengthen_stride();
+    (near, far)
+}
+
+/// Returns how it was answered, and what the receiver has kept.
+async fn hop(
+    (near, far): &mut (Connection, Connection),
+    sender: &Sender,
+    (raw, wanted): (&[u8], Option<Effort>),
+    coding: Option<Coding>,
+) -> (Answered, Option<Coding>) {
+    let (kept, name, is_parcel) = (Kept::default(), (Digest([0; 32]), 0), far.is_encrypted());
+    kept.handle_verified(name, None);
+    kept.take(name);
+    let (mut decoder, mut got, mut filled) = (Decoder::default(), vec![0; raw.len()], 0);
+    let receive = async {
+        let mut from = near.split().0;
+        decoder.expect(raw.len() as u32, wanted.is_some());
+        decoder.begin_keeping(&mut from, &kept, wanted)?;
+        while filled < got.len() {
+            filled += decoder.read(&mut from, &mut got[filled..]).await?;
+        }
+        decoder.end_keeping(&mut from)
+    };
+    let send = sender.answer((far, is_parcel), Content::Read(raw), wanted, coding);
+    let outcome = tokio::try_join!(send, receive).unwrap();
+    assert!(got == raw);
+    outcome
+}
+
+fn noise() -> Vec<u8> {
+    let mut raw = vec![0; LEN];
+    fastrand::Rng::with_seed(1).fill(&mut raw);
+    raw
+}
+
+#[tokio::test]
+async fn a_parcel_goes_on_only_over_an_encrypted_stream_and_pieces_over_any() {
+    let (weights, noise) = (Weights::new(Format::Bf16).draw(LEN, 1), noise());
+    for case in 0..16 {
+        let [is_encrypted, stays_encrypted, is_weights, is_capped] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let (mut first, mut second) = (stream(is_encrypted).await, stream(stays_encrypted).await);
+        let sender = Sender::new(is_capped.then_some(1 << 40), true, |_, _| {});
+        for wanted in [Some(Effort::Full), Some(Effort::Quick), None] {
+            let chunk = (if is_weights { &weights[..] } else { &noise }, wanted);
+            let (_, coding) = hop(&mut first, &sender, chunk, None).await;
+            let (is_parcel, is_coded) = (is_encrypted && stays_encrypted, is_weights && wanted.is_some());
+            match hop(&mut second, &sender, chunk, coding).await.0 {
+                Answered::Lent(_) => assert!(is_parcel, "{case:04b}"),
+                Answered::AsCoded => assert!(!is_encrypted && is_coded, "{case:04b}"),
+                Answered::Afresh => assert!(!is_parcel && (is_encrypted || !is_coded), "{case:04b}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_relay_sends_the_ciphertext_that_came_and_a_second_sealing_shares_none_of_it() {
+    /// The link's record with the secret.
+    const ANNOUNCEMENT_BYTES: usize = 4 + 32 + 16;
+    let (raw, sender) = (noise(), Sender::new(None, true, |_, _| {}));
+    let overhear = async |coding| {
+        let (near, mut far) = stream(true).await;
+        let tap = near.tcp().as_fd().try_clone_to_owned().unwrap();
+        let (mut tap, mut heard) = (tokio::net::TcpStream::from_std(tap.into()).unwrap(), Vec::new());
+        let send =
+            async { (sender.answer((&mut far, true), Content::Read(&raw), None, coding).await, drop(far)).0 };
+        let (answered, _) = tokio::try_join!(send, tap.read_to_end(&mut heard)).unwrap();
+        (answered, heard)
+    };
+    let (_, coding) = hop(&mut stream(true).await, &sender, (&raw, None), None).await;
+    let (Answered::Lent(coding), first) = overhear(coding).await else { panic!("it was sealed again") };
+    let (_, coding) = hop(&mut stream(true).await, &sender, (&raw, None), Some(coding)).await;
+    let (second, fresh) = (overhear(coding).await.1, overhear(None).await.1);
+    assert!(first[ANNOUNCEMENT_BYTES..] == second[ANNOUNCEMENT_BYTES..]);
+    let shares_a_block = |a: &[u8], b: &[u8]| a.chunks_exact(16).zip(b.chunks_exact(16)).any(|(a, b)| a == b);
+    assert!(
+        !shares_a_block(&first[..ANNOUNCEMENT_BYTES], &second),
+        "the secret is not under each link's key"
+    );
+    assert!(fresh.len() == first.len() && !shares_a_block(&first, &fresh));
+    assert!(!first.windows(16).any(|it| it == &raw[..16]));
+}
