@@ -17,9 +17,7 @@ const PROVEN_STREAMS: usize = 2;
 const STREAMS_A_CORE: f64 = 0.75;
 /// Any machine may have this many. But more busy ones than cores only push each other's bytes out of the cores' caches.
 const FEW_STREAMS: usize = 10;
-/// Of those that the CPU holds back.
-const MAX_BUSY_STREAMS: usize = 40;
-/// Of those that the network holds back. Where it gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
+/// Each has a thread, and about 1 MiB. Where the network gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
 pub(crate) const MAX_STREAMS: usize = 128;
 /// Those are added only while each has this much queued, which is the window of 3 Gb/s.
 /// So they stop once the link is full, since each new one then takes from the others.
@@ -57,7 +55,7 @@ pub fn choose<'a, T>(streams: impl Iterator<Item = (T, &'a Queue)>, cores: usize
     let few = if 2 * waiting > count { FEW_STREAMS } else { FEW_STREAMS.min(cores) };
     let full_bytes = match count {
         ..PROVEN_STREAMS => STREAM_BYTES,
-        _ if count < for_cores.clamp(few, MAX_BUSY_STREAMS) => STREAM_BYTES / 2,
+        _ if count < for_cores.clamp(few, MAX_STREAMS) => STREAM_BYTES / 2,
         // A new stream counts as busy, so their number grows by half at a time.
         ..MAX_STREAMS if 3 * waiting > 2 * count => CAPPED_STREAM_BYTES,
         _ => u64::MAX,
@@ -89,7 +87,7 @@ mod tests {
 
     #[test]
     fn busy_streams_get_as_much_help_as_there_are_cores_for() {
-        for (cores, most) in [(4, 4), (8, 8), (12, 10), (32, 24), (192, 40)] {
+        for (cores, most) in [(4, 4), (8, 8), (12, 10), (32, 24), (96, 72), (192, 128)] {
             assert_eq!(chosen(cores, &vec![5; most - 1], 1000.0, false), None);
             assert_eq!(chosen(cores, &vec![50; most], 1000.0, false), Some(0));
         }
