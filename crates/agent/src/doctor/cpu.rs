@@ -1,4 +1,4 @@
-//! How fast this node's cores could take in a version while passing it on. Hashing and coding are timed.
+//! How fast this node's cores could take in a version while passing it on. Hashing and decoding are timed.
 //! The kernel's share cannot be without a peer, so it is what we measured: see `docs/sizing.md`.
 
 use std::{
@@ -17,8 +17,8 @@ use super::size;
 const MOVING: f64 = 0.35e-9;
 /// What coded bytes add to that, since they cannot leave by `sendfile`.
 const COPYING: f64 = 0.1e-9;
-/// What each byte on an encrypted link adds, with that same copy.
-const ENCRYPTING: f64 = 0.3e-9;
+/// What each byte on an encrypted link adds. A relay opens it, and sends on the ciphertext that came.
+const ENCRYPTING: f64 = 0.15e-9;
 /// What coding leaves of BF16.
 const CODED_SIZE: f64 = 0.68;
 /// The share of its cores that a load keeps busy at best, since its threads also wait for each other.
@@ -43,14 +43,14 @@ impl Capacity {
         let threads = thread::available_parallelism().map_or(1.0, |it| it.get() as f64).min(MAX_CORES);
         let cores = cpu_limit.map_or(threads, |limit| limit.min(threads));
         let piece = Weights::new(Format::Bf16).draw(PIECE_BYTES, 1);
-        let hash = |threads| seconds_a_byte(threads, |_, _| _ = black_box(Digest::of(&piece)));
+        let hash = |threads| seconds_a_byte(threads, |_| _ = black_box(Digest::of(&piece)));
         let hashing = hash(threads as usize);
         // Threads that share a core slow each other in the kernel too.
         let crowding = (hashing / hash(1)).max(1.0);
-        let coding = seconds_a_byte(threads as usize, |coded, raw| {
-            coded.clear();
-            chainload_codec::best().encode(&piece, coded);
-            _ = black_box(chainload_codec::best().decode(coded, raw));
+        let mut coded = Vec::new();
+        chainload_codec::best().encode(&piece, &mut coded);
+        let coding = seconds_a_byte(threads as usize, |raw| {
+            _ = black_box(chainload_codec::best().decode(&coded, raw))
         });
         let bare = hashing + crowding * (MOVING + if is_encrypted { ENCRYPTING } else { 0.0 });
         let extra = if is_encrypted { (CODED_SIZE - 1.0) * ENCRYPTING } else { COPYING };
@@ -89,13 +89,13 @@ pub fn coded_size(chunk: &[u8]) -> f64 {
     (coded.len() as f64 / piece.len() as f64).min(1.0)
 }
 
-/// For one thread, while all do `work` on a piece, over and over. It is lent two buffers.
-fn seconds_a_byte(threads: usize, work: impl Fn(&mut Vec<u8>, &mut [u8]) + Sync) -> f64 {
+/// For one thread, while all do `work` on a piece, over and over. It is lent a buffer.
+fn seconds_a_byte(threads: usize, work: impl Fn(&mut [u8]) + Sync) -> f64 {
     let began = Instant::now();
     let repeat = || {
-        let (mut coded, mut raw, mut pieces) = (Vec::new(), vec![0; PIECE_BYTES], 0);
+        let (mut raw, mut pieces) = (vec![0; PIECE_BYTES], 0);
         while pieces == 0 || began.elapsed() < TRIAL {
-            work(&mut coded, &mut raw);
+            work(&mut raw);
             pieces += 1;
         }
         pieces
