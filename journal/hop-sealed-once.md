@@ -1,0 +1,75 @@
+# A middle node sends on what came
+
+## The problem
+
+Nearly every server relays, but we had timed only a holder and one follower. `testing/machines/middle.py` times a middle node, on cores of its own.
+There BF16 cost 0.8 CPU-s a GB, and only 10 to 25% of it went on in the coding that came. The target is 24 GB/s, encrypted and incompressible, on 32 cores.
+
+**The target was not shown, and neither was any gain in rate.** 93 to 99% now goes on as it came, in all runs but one, and by the medians a GB costs 3 to 18% less CPU.
+
+All figures are from 8 cores of a virtual Zen 5 whose 32 were shared with builds and tests, so the middle never had its cores to itself. Rates followed the load average more than the build.
+
+## The roofline
+
+From profiles of random bytes, in CPU-ms a GB, at a load average of 20:
+
+| | before | sealed once |
+| --- | --: | --: |
+| hashing | 111 | 112 |
+| the copy from the socket | 82 | 105 |
+| opening | 48 | 48 |
+| zeroing the tier's pages | 44 | 43 |
+| reading the tier, and sealing | 100 | 0 |
+| the copy to the socket, and its pages | 58 | 0 |
+| TCP, wake-ups and the rest | 367 | 342 |
+| all | 810 | 650 |
+
+The first four rows are the floor over kernel TCP, at 0.3. So half of the cost is still in no one function. 24 GB/s would keep 16 cores busy.
+
+## Sending on the coding
+
+We had blamed the size of the buffers. The cause was a mismatch: the busy middle asked for the quick coding, and its idler follower for the full one. The wire showed 0.75 coming in and 0.67 going out.
+So the node with least CPU coded everything again. Now a node that asked for the quick coding sends it on to anyone, and the next that has CPU to spare makes the full one.
+Codings that a follower has passed over also make way for new ones.
+
+**By itself that saved nothing that we could measure.** Sealing a kept coding from cold memory cost as much as encoding from the tier had (101 to 107 ms against 76 + 29).
+
+## Sealing once
+
+[The manual](../docs/concepts/security.md#chunks-that-are-sealed-once) has the scheme. A secret for each answer, and not one for the fleet or for a while, needs no agreement, no rotation and no rule about nonces.
+It also lets a parcel be ordinary records, opened by the same code.
+
+Where should the ciphertext wait for the follower's request? One thread sent 1.2 GB on loopback, three times:
+
+| | CPU-s a GB to send | to make the buffers, warm | |
+| --- | --- | --- | --- |
+| anonymous memory, `send` | 0.20, 0.27, 0.24 | 0.06 | |
+| a memfd of small pages, `sendfile` | 0.20, 0.18, 0.17 | 0.8 | It also doubled the cost of filling and of receiving. |
+| **a memfd of huge pages, `sendfile`** | 0.16, 0.11, 0.17 | 0.2 | `MADV_COLLAPSE` takes 1 to 2 ms a buffer, on the receiving thread. |
+| anonymous memory, `vmsplice` | 0.04, 0.15, 0.14 | 0.06 | As good, but we understand that some container runtimes deny the call. |
+
+Pipes, as in the prototype, cannot hold hundreds of MB without privileges. `MSG_ZEROCOPY` copies on loopback, so we could not have tested it.
+A socket holds a buffer's pages until they have been read, so the follower sends a receipt. A buffer that gets none is closed, and never written again.
+
+## In turn
+
+CPU-s a GB, with GB/s in brackets:
+
+| | load average | before | the coding goes on | and is sealed once |
+| --- | --- | --- | --- | --- |
+| BF16, 4 GB | 10 | 0.81 (7.9), 0.91 (5.1), 0.78 (8.6) | 0.82 (8.2), 1.04 (5.1), 0.93 (7.6) | |
+| BF16, 8 GB | 20 | | 0.80 (7.8), 0.99 (4.3) | 0.69 (6.0), 0.76 (6.4) |
+| random, 8 GB | 19 | | 0.81 (6.5), 0.86 (6.4) | 0.65 (**5.4**), 0.78 (**4.2**) |
+| BF16, 4 GB | 70 to 83 | 0.67 (0.9), 0.71 (3.6), 0.74 (2.9) | 0.66 (2.9), 0.73 (5.0), 0.68 (3.7) | **0.83** (0.8), 0.66 (3.2), 0.55 (2.8) |
+| random, 4 GB | 56 to 66 | 0.71 (2.4), 0.66 (3.5), 0.70 (2.2) | 0.67 (1.9), 0.80 (2.9), 0.62 (1.8) | 0.69 (3.0), 0.58 (3.2), 0.63 (1.5) |
+| random, 8 GB | 81 to 88 | 0.98 (0.7), 0.65 (2.1), 0.71 (3.1) | | 0.69 (2.0), 0.72 (2.9), 0.59 (3.7) |
+| BF16, 8 GB | 77 to 81 | 0.67 (1.7), 0.63 (1.2), 0.80 (1.5) | | 0.48 (1.5), 0.59 (1.7), 0.61 (2.6) |
+
+Several runs spent up to 0.2 on pages that the host had taken back. In the run that cost 0.83 the follower fell behind by more than is kept, and 68% was forwarded.
+**The two slower runs of random bytes are not explained.** Making the buffers is the first suspect, and would not matter to a large model.
+
+## Not tried
+
+- Making buffers on another thread.
+- Opening bare bytes into the core's cache, so that the hash's loop stores them. That should pay once the tier's pages are not freshly zeroed.
+- One budget for all of an agent's memory. Kept chunks (640 MiB), chunks bound for disk (512 MiB) and streams (1 MiB each) have their own, and together can pass 1 GB.
