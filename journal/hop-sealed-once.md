@@ -5,7 +5,7 @@
 Nearly every server relays, but we had timed only a holder and one follower. `testing/machines/middle.py` times a middle node, on cores of its own.
 There BF16 cost 0.8 CPU-s a GB, and only 10 to 25% of it went on in the coding that came. The target is 24 GB/s, encrypted and incompressible, on 32 cores.
 
-**The target was not shown, and neither was any gain in rate.** 93 to 99% now goes on as it came, in all runs but one, and by the medians a GB costs 3 to 18% less CPU.
+**The target was not shown, and no gain in rate is beyond the noise.** 93 to 99% now goes on as it came, in most runs, and by the medians a GB costs 3 to 28% less CPU. One sitting was far worse, as told below.
 
 All figures are from 8 cores of a virtual Zen 5 whose 32 were shared with builds and tests, so the middle never had its cores to itself. Rates followed the load average more than the build.
 
@@ -66,7 +66,23 @@ CPU-s a GB, with GB/s in brackets:
 | BF16, 8 GB | 77 to 81 | 0.67 (1.7), 0.63 (1.2), 0.80 (1.5) | | 0.48 (1.5), 0.59 (1.7), 0.61 (2.6) |
 
 Several runs spent up to 0.2 on pages that the host had taken back. In the run that cost 0.83 the follower fell behind by more than is kept, and 68% was forwarded.
-**The two slower runs of random bytes are not explained.** Making the buffers is the first suspect, and would not matter to a large model.
+
+Then, with 4 GB of random bytes at a load average of 43, the new build was far worse: 0.83 (7.9), **1.46 (2.5), 1.48 (0.7), 1.46 (3.0)** against 1.02 (5.8), 1.11 (5.2), 0.84 (7.6), 0.77 (6.5).
+Its follower, which keeps nothing, cost more too. The benchmark freed warm memory only 512 MiB ahead of the tiers, and we take it that the relay's buffers used that up. It now frees 2 GiB ahead:
+
+| random, 4 GB, load average 43 to 58 | | | | | | median |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.80 (1.8) | 0.95 (1.8) | 0.75 (8.3) | 0.80 (7.0) | 0.80 (7.0) | 0.80 (7.0) |
+| sealed once | **1.44 (0.9)** | 0.56 (3.6) | 0.79 (6.8) | 0.65 (7.8) | 0.67 (7.7) | 0.67 (6.8) |
+
+In the bad run, 0.85 went on the first touch of pages. Only a quiet machine can show whether that is all.
+
+The last sitting had the released 0.3.0, and 4 GB of random bytes, at a load average of 39 to 46. On 32 cores all three agents share the machine.
+
+| | 0.3.0 | sealed once |
+| --- | --- | --- |
+| 8 cores | 0.90 (6.9), 1.03 (4.8), 0.74 (8.7) | 0.70 (7.5), 0.60 (8.5), 0.65 (9.5) |
+| 32 | 0.89 (10.1), 0.87 (8.8), 0.88 (9.9) | 0.75 (9.5), 0.71 (10.1), 0.70 (10.1) |
 
 ## Not tried
 

@@ -28,6 +28,8 @@ import models
 PORT = 7400
 FILES = 32
 SO_MAX_PACING_RATE = 47
+# Warm memory is freed so far ahead of the tiers, since relays take some of it for themselves.
+WARM_AHEAD_BYTES = 2 << 30
 
 
 @dataclasses.dataclass
@@ -159,7 +161,8 @@ def compare(work: Path, ref: str, folders: list[Path]) -> None:
 @contextlib.contextmanager
 def warm_memory(work: Path, size: int) -> Iterator[None]:
     command = [sys.executable, f"{Path(__file__).parent}/warm_memory.py", f"{work}/spare", f"{work}/tiers"]
-    with subprocess.Popen([*command, str(size)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as warmer:
+    command += [str(size), str(WARM_AHEAD_BYTES)]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as warmer:
         try:
             assert warmer.stdout and warmer.stdout.readline()
             yield

@@ -1,4 +1,4 @@
-"""Has touched memory ready for the tiers. Usage: warm_memory.py SPARE_FOLDER TIERS_FOLDER BYTES
+"""Has touched memory ready for the tiers. Usage: warm_memory.py SPARE_FOLDER TIERS_FOLDER BYTES [AHEAD]
 
 A virtual machine's host may take back free pages, and their first touch then costs more than a whole load.
 A real server has no such cost. So this fills files on a tmpfs of its own, prints a line, and once its input
@@ -23,8 +23,8 @@ def used(folder):
     return (space.f_blocks - space.f_bfree) * space.f_frsize
 
 
-def main(spare, tiers, size):
-    files = [Path(spare, str(number)) for number in range((int(size) + 2 * HEAD_START) // FILE_BYTES)]
+def main(spare, tiers, size, ahead=HEAD_START):
+    files = [Path(spare, str(number)) for number in range((int(size) + 2 * int(ahead)) // FILE_BYTES)]
     filling = b"\x01" * FILE_BYTES
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         list(pool.map(lambda file: file.write_bytes(filling), files))
@@ -36,7 +36,7 @@ def main(spare, tiers, size):
         if (growth := used(tiers) - before) < 0 or growth > FILE_BYTES / 4:
             before += growth
             if growth > 0:
-                owed += growth + HEAD_START * (time.monotonic() > grew_at + COOLING)
+                owed += growth + int(ahead) * (time.monotonic() > grew_at + COOLING)
                 grew_at = time.monotonic()
         while files and owed > 0:
             files.pop().unlink()
