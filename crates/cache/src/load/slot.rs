@@ -1,10 +1,7 @@
 //! The only way for bytes into a tier, and so the home of promise 1: a chunk is held, and can be served,
 //! only once [`Slot::commit`] has matched it against the manifest.
 
-use std::{
-    io::{self, Read},
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use chainload_hash::{Hasher, STEP_BYTES};
 use chainload_model::{Chunk, ChunkId, Digest};
@@ -151,13 +148,29 @@ impl Slot {
         Ok(())
     }
 
-    /// Takes in bytes that are in a buffer already.
+    /// Takes in bytes that are in a buffer already. The hash's own pass over them takes them to the tier.
     pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            match bytes.read(self.spare()?)? {
-                0 => return Err(too_many_bytes()),
-                count => self.advance(count)?,
+            let (room, past_step) = (self.spare()?.len().min(bytes.len()), self.filled % STEP_BYTES);
+            if room == 0 {
+                return Err(too_many_bytes());
             }
+            let is_fused = past_step == 0 && room >= STEP_BYTES && self.is_exposed();
+            let count = match past_step {
+                0 if is_fused => room - room % STEP_BYTES,
+                0 => room,
+                _ => room.min(STEP_BYTES - past_step),
+            };
+            let (piece, window) = (&bytes[..count], self.window.as_mut().expect("it gave room"));
+            let place = &mut window.bytes()[self.filled..][..count];
+            if is_fused {
+                self.hasher.update_and_copy(piece, place);
+                self.filled += count;
+            } else {
+                place.copy_from_slice(piece);
+                self.advance(count)?;
+            }
+            bytes = &bytes[count..];
         }
         Ok(())
     }

@@ -293,3 +293,30 @@ fn a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place() {
     };
     super::rot::block_on(test);
 }
+
+#[tokio::test]
+async fn a_large_chunk_lands_whole_from_pieces_of_any_size_and_a_wrong_byte_in_any_of_them_is_found() {
+    const STEP: usize = chainload_hash::STEP_BYTES;
+    let (chunk_bytes, size) = (4 << 20, (7 << 20) + 100);
+    for piece_bytes in [1000, STEP - 1, STEP, 3 * STEP + 1, 1 << 20, size] {
+        let (node, mut model) = (Node::new([0, 16 << 20, 0]), Model::sized("a", &[size]));
+        let (files, hashes) = (model.manifest.files(), model.files[0].chunks(chunk_bytes).map(Digest::of));
+        model.manifest = Manifest::new(chunk_bytes as u32, files.to_vec(), hashes.collect()).unwrap().into();
+        let fill = model.admit(&node.open()).await;
+        let write = |id, bytes: &[u8]| {
+            let mut slot = fill.slot(id).unwrap();
+            bytes.chunks(piece_bytes).for_each(|piece| slot.write(piece).unwrap());
+            assert!(slot.write(&[0; STEP]).is_err());
+            slot.commit()
+        };
+        for id in 0..2 {
+            for at in [0, STEP, model.chunk(id).len() - 1] {
+                let mut wrong = model.chunk(id).to_vec();
+                wrong[at] ^= 1;
+                assert!(matches!(write(id, &wrong), Err(CommitError::Mismatch)));
+            }
+            write(id, model.chunk(id)).unwrap();
+        }
+        assert_eq!(model.finish(fill).await.fetched_chunks, 0);
+    }
+}

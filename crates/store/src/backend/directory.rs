@@ -29,6 +29,8 @@ use crate::{ManifestBuffer, StoreError, blocking};
 const HASH_BUFFER_BYTES: usize = 256 << 10;
 /// Each piece shows that the mount is alive.
 const PIECE_BYTES: u64 = 1 << 20;
+/// A piece that comes faster made no round trip, so the next may be small enough to stay in the core's cache.
+const MEMORY_BYTES_PER_SECOND: f64 = 4e9;
 const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// An agent must start though its store hangs. A later answer still counts.
 const FIRST_LOOK: Duration = Duration::from_millis(250);
@@ -100,8 +102,13 @@ impl Directory {
     ) -> Result<(), StoreError> {
         let read = move |mut file: io::Take<File>, watchdog: &Watchdog| {
             PIECE.with_borrow_mut(|piece| {
-                while let count @ 1.. = file.limit().min(PIECE_BYTES) as usize {
+                let mut most = PIECE_BYTES;
+                while let count @ 1.. = file.limit().min(most) as usize {
+                    let began = Instant::now();
                     file.read_exact(piece.place(offset, count))?;
+                    let is_from_memory =
+                        began.elapsed().as_secs_f64() * MEMORY_BYTES_PER_SECOND < count as f64;
+                    most = if is_from_memory { HASH_BUFFER_BYTES as u64 } else { PIECE_BYTES };
                     watchdog.beat();
                     if !take(piece.last()) {
                         return Err(io::ErrorKind::Interrupted.into());
