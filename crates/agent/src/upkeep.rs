@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use chainload_cache::{Cache, Sentinel};
+use chainload_cache::{Cache, Prover, Sentinel};
 use chainload_relay::{Count, Relay};
 use tokio::time::sleep;
 
@@ -19,8 +19,10 @@ const BETWEEN_LOOKS: Duration = Duration::from_secs(60);
 
 pub fn start(cache: Cache, relay: Relay, loader: &Loader, scrub_period: Duration) {
     let (loads, recorder) = (loader.table.clone(), loader.recorder.clone());
+    let moved = move || bytes_moved(&relay, &loads);
+    tokio::spawn(prove(cache.prover(), moved.clone()));
     if !scrub_period.is_zero() {
-        tokio::spawn(scrub(cache.clone(), scrub_period, move || bytes_moved(&relay, &loads)));
+        tokio::spawn(scrub(cache.clone(), scrub_period, moved));
     }
     // Those that an earlier agent has left.
     drop(Linger(cache.clone(), cache.differences()));
@@ -54,6 +56,17 @@ async fn guard_readers(mut sentinel: Sentinel) {
         sleep(TICK).await;
         if sentinel.has_work() {
             sentinel = blocking(move || (sentinel.round(), sentinel).1).await;
+        }
+    }
+}
+
+/// On one core, and only while no bytes are moving.
+async fn prove(mut prover: Prover, bytes_moved: impl Fn() -> u64) {
+    loop {
+        let moved = bytes_moved();
+        sleep(QUIET).await;
+        while bytes_moved() == moved && prover.find_work() {
+            prover = blocking(move || (prover.step(), prover).1).await;
         }
     }
 }

@@ -136,6 +136,10 @@ impl Cache {
         Scrubber::new(self.ledger.clone(), self.disk.clone(), self.verifier.clone(), period)
     }
 
+    pub fn prover(&self) -> crate::Prover {
+        crate::Prover::new(self.verifier.clone())
+    }
+
     pub fn sentinel(&self) -> Sentinel {
         Sentinel::new(self.verifier.clone())
     }

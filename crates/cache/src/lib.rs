@@ -71,6 +71,7 @@ pub use load::late_room::LateRoom;
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use pins::is_lost_in_a_reboot;
+pub use recovery::prover::Prover;
 pub use recovery::scrub::Scrubber;
 pub use recovery::sentinel::Sentinel;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};

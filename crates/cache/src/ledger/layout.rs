@@ -16,6 +16,8 @@ pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
 const INODE_BYTES: u64 = 1024;
 /// So few are not worth counting.
 const FREE_INODES: u64 = 64;
+/// For each file in memory, after the marks.
+pub(crate) const PROOF_BYTES: usize = 8;
 
 /// Writing a byte to a file in memory may bring in a huge page. A long link takes a small one.
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
@@ -55,7 +57,8 @@ impl Sizes {
             bookkeeping: Space::default(),
             whole: Space::default(),
         };
-        let mark_bytes = u64::from(manifest.chunk_count());
+        let (mark_bytes, proof_bytes) =
+            (u64::from(manifest.chunk_count()), (PROOF_BYTES * manifest.files().len()) as u64);
         let inode_bytes =
             count_inodes(manifest, 0..manifest.files().len()).saturating_sub(FREE_INODES) * INODE_BYTES;
         for tier in Tier::ALL {
@@ -64,7 +67,7 @@ impl Sizes {
             let file_system =
                 if tier == Disk { round(1) + round(extent_list_bytes(manifest)) } else { round(inode_bytes) };
             sizes.bookkeeping[tier] = round(most_record_bytes(manifest, tier))
-                + round(mark_bytes)
+                + round(mark_bytes + if tier == Disk { 0 } else { proof_bytes })
                 + file_system
                 + folder_space(manifest, part, tier, granules)[tier];
             let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();

@@ -74,7 +74,7 @@ impl Verifier {
         }
     }
 
-    /// Hashes what an earlier agent left in memory, on another thread, so that readers wait as little as they can.
+    /// Hashes what an earlier agent left in memory with no proof, on another thread, so that readers wait as little as they can.
     pub fn verify_adopted(&self) {
         let ledger = self.ledger.lock();
         let mut replicas: Vec<_> = ledger.entries().map(|(_, it)| it.replica.clone()).collect();
@@ -234,7 +234,10 @@ impl Verifier {
                 false => Ok(None),
             };
             if let Some(found) = changed? {
-                doubted.add_all(&replica.manifest.chunks_of_file(file).collect());
+                // Only now that it is watched.
+                if !replica.has_proof(file) {
+                    doubted.add_all(&replica.manifest.chunks_of_file(file).collect());
+                }
                 observed.extend(found.map(|found| (file, found)));
                 is_settled = false;
             }

@@ -3,7 +3,7 @@
 //! even if it has no reader, since a pinned version's path needs no lease.
 //!
 //! A file is hashed only if it shows a sign of a write, so `touch` and `chmod` end nobody. What is known here is
-//! only in memory, since the next agent hashes everything.
+//! only in memory, since the next agent hashes all that may have changed.
 
 use std::{
     collections::{BTreeSet, HashMap},

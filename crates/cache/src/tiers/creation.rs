@@ -3,7 +3,7 @@
 //! Its folder in its home tier holds:
 //!
 //! - `record`: the manifest and the layout;
-//! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
+//! - `marks`: a byte for each chunk, set only after the chunk is verified and written, and in memory the files' [proofs](super::proofs);
 //! - the version's other [names](super::names);
 //! - in memory, the leases and `model/`, with the files that lie in that tier;
 //! - in each memory tier, `filling/`: the files that are not whole and verified yet, and `opening/`;
@@ -85,6 +85,10 @@ impl Replica {
         self.immutable.adopt(&self.model_dir);
         for file in self.model_dir.adopt() {
             self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
+        }
+        // Or else the next seal would lift the flag to look at the folders, and so void every proof.
+        if self.immutable.may_be_on_folders() && self.is_complete() && self.folders.are_all_in_model() {
+            self.model_dir.tree.adopt_as_closed();
         }
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();

@@ -33,6 +33,8 @@ pub(crate) struct Immutable {
     state: Mutex<State>,
     /// Whether that is not `Clear`, for those who cannot wait for it.
     may_be_set: AtomicBool,
+    /// It has been set on some file since [`Self::take_news`].
+    has_news: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,7 +51,7 @@ enum State {
 
 impl Immutable {
     pub fn new(gate: Gate) -> Self {
-        Self { gate, state: Mutex::new(State::Clear), may_be_set: false.into() }
+        Self { gate, state: Mutex::new(State::Clear), may_be_set: false.into(), has_news: false.into() }
     }
 
     /// Finds what an earlier agent has set.
@@ -66,6 +68,11 @@ impl Immutable {
 
     pub fn may_be_set(&self) -> bool {
         self.may_be_set.load(SeqCst)
+    }
+
+    /// Whether files may have become immutable since this was last asked.
+    pub fn take_news(&self) -> bool {
+        self.has_news.swap(false, SeqCst)
     }
 
     /// Never waits, and so may say no while it is being changed.
@@ -126,6 +133,7 @@ impl Immutable {
             outcome
         })?;
         *state = if is_whole { State::OnAll { is_proven: false } } else { State::OnFiles(files.len()) };
+        self.has_news.store(true, SeqCst);
         Ok(())
     }
 
@@ -171,6 +179,7 @@ impl Immutable {
             };
             self.may_be_set.store(true, SeqCst);
         }
+        self.has_news.store(true, SeqCst);
         linked
     }
 
@@ -213,7 +222,7 @@ pub(crate) fn is_set_on_any(place: &TierPath) -> bool {
         || is_folder && place.names().unwrap_or_default().iter().any(|it| is_set_on_any(&place.join(it)))
 }
 
-fn is_set(place: &TierPath) -> bool {
+pub(super) fn is_set(place: &TierPath) -> bool {
     open_for_reading(place).is_ok_and(|it| ioctl_getflags(it).is_ok_and(|it| it.contains(IFlags::IMMUTABLE)))
 }
 

@@ -21,6 +21,7 @@ pub(crate) mod open;
 pub(crate) mod orphans;
 pub(crate) mod part_folder;
 mod part_links;
+pub(crate) mod proofs;
 pub(crate) mod readers_view;
 pub(crate) mod record;
 pub(crate) mod removal;

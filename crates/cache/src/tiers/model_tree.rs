@@ -59,6 +59,15 @@ impl ModelTree {
         }
     }
 
+    /// Finds them closed, if they are immutable and just as closing leaves them.
+    pub fn adopt_as_closed(&self) {
+        let is_stamped =
+            |it: Stat| it.st_mtime == chainload_paths::FOLDER_TIME && it.st_mode & 0o7777 == FOLDER_MODE;
+        if self.all_folders().all(|it| stat(&it).is_ok_and(is_stamped) && super::immutable::is_set(&it)) {
+            _ = self.close();
+        }
+    }
+
     /// If the folders have changed, makes them ours again, and removes whatever is not the version's.
     pub fn open(&self) -> io::Result<()> {
         if self.is_closed() {

@@ -2,7 +2,7 @@
 //!
 //! Root can write, replace or delete any file at any time. So a file is trusted only while it is *tracked*:
 //! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
-//! gets it. That includes all that an earlier agent left, since nobody watched in between.
+//! gets it. That includes what an earlier agent left with no [proof](super::proofs), since nobody watched in between.
 
 use std::{fs::File, io, sync::Arc, time::Duration};
 

@@ -17,6 +17,7 @@ mod meetings;
 mod oddities;
 mod ownership;
 mod parts;
+mod proofs;
 mod rot;
 mod setup;
 mod signals;
