@@ -51,6 +51,23 @@ Where should the ciphertext wait for the follower's request? One thread sent 1.2
 Pipes, as in the prototype, cannot hold hundreds of MB without privileges. `MSG_ZEROCOPY` copies on loopback, so we could not have tested it.
 A socket holds a buffer's pages until they have been read, so the follower sends a receipt. A buffer that gets none is closed, and never written again.
 
+## A receipt does not end the loan
+
+We took the receipt to mean that the kernel had done with the pages. But a needless retransmission can still wait in a queue, and leaves with whatever they hold by then.
+Clear codings, from a pack or from a link in the clear, shared the pool. With four agents behind congested queues, 15 packets of clear weights crossed encrypted links in 30 loads.
+
+| | |
+| --- | --- |
+| wait longer | No time is long enough, and `sendfile` reports no completion. |
+| never use a buffer twice | Safe, but every GB would pay the 0.2 CPU-s of making buffers. |
+| send by copy | That gives up about half of the gain. |
+| **pages of one kind for life** | Clear pages have no descriptor, so they cannot be lent. Writing the others takes an `OffTheWire`, which only the reader of an encrypted link can make. It opens them through a shared reference, so never in place. |
+
+Freed pages are safe: a packet holds its own reference, and the kernel hands them out again only after it.
+The two kinds share one budget. When it is full, a node that keeps both frees an idle buffer of one kind to make one of the other. We have not timed that.
+
+`a_packet_that_outlives_its_receipt_carries_nothing_clear` shows the leak every time, from both sources, without the fix.
+
 ## In turn
 
 CPU-s a GB, with GB/s in brackets:

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use chainload_codec::Effort;
-use chainload_wire::{Room, Sealed};
+use chainload_wire::{OffTheWire, Room, Sealed};
 use parking_lot::Mutex;
 
 use crate::{
     HEADER_BYTES, PIECE_BYTES,
-    pages::{HUGE_PAGE_BYTES, Pages},
+    pages::{Ciphertext, HUGE_PAGE_BYTES, Kind, Pages},
 };
 
 /// For all buffers, in use or not. At 24 GB/s that lasts 28 ms, which is about a follower's window.
@@ -45,10 +45,10 @@ struct Stock {
 }
 
 impl Pool {
-    pub fn take(self: &Arc<Self>, raw_len: usize) -> Option<Coding> {
+    pub fn take(self: &Arc<Self>, kind: Kind, raw_len: usize) -> Option<Coding> {
         let needed = max_sealed_len(raw_len);
         let needed = needed.max((needed + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
-        let pages = Some(self.pages_for(needed.max(2 * PIECE_BYTES))?);
+        let pages = Some(self.pages_for(kind, needed.max(2 * PIECE_BYTES))?);
         let (len, sealed, has_quick_piece, is_lent, last_piece) = Default::default();
         let (asked, home) = (Some(Effort::Full), self.clone());
         Some(Coding { pages, len, raw_len, sealed, asked, has_quick_piece, is_lent, last_piece, home })
@@ -59,9 +59,10 @@ impl Pool {
         self.0.lock().total_bytes
     }
 
-    fn pages_for(&self, needed: usize) -> Option<Pages> {
+    fn pages_for(&self, kind: Kind, needed: usize) -> Option<Pages> {
         let mut stock = self.0.lock();
-        if let Some(place) = stock.idle.iter().rposition(|it| it.bytes().len() >= needed) {
+        if let Some(place) = stock.idle.iter().rposition(|it| it.kind() == kind && it.bytes().len() >= needed)
+        {
             return Some(stock.idle.remove(place));
         }
         while stock.total_bytes + charge(needed) > MAX_BYTES {
@@ -69,7 +70,7 @@ impl Pool {
         }
         stock.total_bytes += charge(needed);
         drop(stock);
-        Pages::new(needed).inspect_err(|_| self.0.lock().total_bytes -= charge(needed)).ok()
+        Pages::new(kind, needed).inspect_err(|_| self.0.lock().total_bytes -= charge(needed)).ok()
     }
 }
 
@@ -78,7 +79,7 @@ pub(crate) fn max_sealed_len(len: usize) -> usize {
     len + len / 512 + 4096
 }
 
-/// Each buffer has a descriptor, so a small one counts for more.
+/// A buffer may have a descriptor, so a small one counts for more.
 fn charge(len: usize) -> usize {
     len.max(HUGE_PAGE_BYTES)
 }
@@ -86,7 +87,7 @@ fn charge(len: usize) -> usize {
 impl Coding {
     /// The pieces with their headers, unless it is sealed.
     pub fn plain(&self) -> Option<&[u8]> {
-        self.sealed.is_none().then(|| &self.pages().bytes()[..self.len])
+        (self.pages().kind() == Kind::Clear).then(|| &self.pages().bytes()[..self.len])
     }
 
     /// Adds the coding of the chunk's block that begins at `offset`. They come in order, and none is longer than a stored block.
@@ -98,8 +99,8 @@ impl Coding {
         let (piece, block) = (self.last_piece, self.len);
         self.len += coded.len();
         let header = ((self.len - piece) as u32).to_le_bytes();
-        self.bytes()[block..][..coded.len()].copy_from_slice(coded);
-        self.bytes()[piece - HEADER_BYTES..piece].copy_from_slice(&header);
+        self.clear_mut()[block..][..coded.len()].copy_from_slice(coded);
+        self.clear_mut()[piece - HEADER_BYTES..piece].copy_from_slice(&header);
     }
 
     /// Due once the peer has said that it has read all of it.
@@ -123,14 +124,29 @@ impl Coding {
         self.len as f64 <= self.raw_len as f64 * MAX_SIZE
     }
 
+    pub(crate) fn parcel(&self) -> Option<(&Sealed, &Ciphertext)> {
+        let Pages::Ciphertext(pages) = self.pages() else { return None };
+        Some((self.sealed.as_ref()?, pages))
+    }
+
+    pub(crate) fn clear_mut(&mut self) -> &mut [u8] {
+        let Some(Pages::Clear(pages)) = &mut self.pages else { panic!("it was taken for a parcel") };
+        pages.bytes_mut()
+    }
+
     pub(crate) fn pages(&self) -> &Pages {
         self.pages.as_ref().expect("it has not been dropped")
     }
 }
 
 impl Room for Coding {
-    fn bytes(&mut self) -> &mut [u8] {
-        self.pages.as_mut().expect("it has not been dropped").bytes_mut()
+    fn records(&self) -> &[u8] {
+        self.pages().bytes()
+    }
+
+    fn records_mut(&mut self, proof: OffTheWire) -> &mut [u8] {
+        let Some(Pages::Ciphertext(pages)) = &mut self.pages else { panic!("it was not taken for a parcel") };
+        pages.bytes_mut(proof)
     }
 }
 
@@ -161,7 +177,7 @@ mod tests {
             (full, 100, false, None, [false, true, true]),
             (None, 100, false, quick, [true, false, false]),
         ] {
-            let mut coding = pool.take(100).unwrap();
+            let mut coding = pool.take(Kind::Clear, 100).unwrap();
             (coding.asked, coding.len, coding.has_quick_piece) = (asked, len, has_quick_piece);
             let could_shrink = |effort| shrinks_with == quick || shrinks_with == Some(effort);
             let found = [None, quick, full].map(|wanted| coding.suits(wanted, could_shrink));
@@ -170,17 +186,27 @@ mod tests {
     }
 
     #[test]
+    fn idle_pages_of_one_kind_make_way_for_the_other_within_the_one_budget() {
+        let pool = Arc::<Pool>::default();
+        for kind in [Kind::Ciphertext, Kind::Clear, Kind::Ciphertext] {
+            let all = Vec::from_iter(std::iter::from_fn(|| pool.take(kind, 100)).take(1000));
+            assert_eq!(all.len(), MAX_BYTES / HUGE_PAGE_BYTES);
+            assert!(all.iter().all(|it| it.pages().kind() == kind));
+        }
+    }
+
+    #[test]
     fn pages_that_a_socket_may_hold_are_filled_again_only_after_a_receipt() {
         let pool = Arc::<Pool>::default();
         for has_receipt in [false, true] {
-            let mut coding = pool.take(100).unwrap();
-            (coding.bytes()[0], coding.is_lent) = (7, true);
+            let mut coding = pool.take(Kind::Clear, 100).unwrap();
+            (coding.clear_mut()[0], coding.is_lent) = (7, true);
             if has_receipt {
                 coding.handle_receipt()
             } else {
                 drop(coding)
             }
-            assert_eq!(pool.take(100).unwrap().bytes()[0] == 7, has_receipt);
+            assert_eq!(pool.take(Kind::Clear, 100).unwrap().clear_mut()[0] == 7, has_receipt);
             assert_eq!(pool.total_bytes(), HUGE_PAGE_BYTES);
         }
     }

@@ -9,12 +9,13 @@ use std::{
 };
 
 use chainload_codec::{BLOCK_BYTES, Effort, Malformed, is_quick, max_coded_len};
-use chainload_wire::{ReadHalf, Room};
+use chainload_wire::ReadHalf;
 
 use crate::{
     Coding, HEADER_BYTES, Kept, PIECE_BYTES,
     alarm::{Alarm, Arrival},
     coding::max_sealed_len,
+    pages::Kind,
 };
 
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
@@ -99,7 +100,8 @@ impl Decoder {
     ) -> io::Result<()> {
         // In the clear, bare bytes leave their tier with no copy.
         let is_worth_it = from.is_encrypted() || asked.is_some();
-        let mut coding = is_worth_it.then(|| kept.room_for(self.left as u32)).flatten();
+        let kind = if from.is_encrypted() { Kind::Ciphertext } else { Kind::Clear };
+        let mut coding = is_worth_it.then(|| kept.room_of_kind(kind, self.left as u32)).flatten();
         coding.iter_mut().for_each(|coding| coding.asked = asked);
         if from.is_encrypted() {
             return from.expect_parcel(coding);
@@ -242,7 +244,7 @@ impl Coded {
         match &mut self.whole {
             Some(whole) => {
                 let start = whole.len;
-                &mut whole.bytes()[start..][..len]
+                &mut whole.clear_mut()[start..][..len]
             }
             None => {
                 self.piece.resize(self.piece.len().max(len), 0);

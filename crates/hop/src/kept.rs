@@ -8,7 +8,10 @@ use std::{collections::VecDeque, sync::Arc};
 use chainload_model::{ChunkId, Digest};
 use parking_lot::Mutex;
 
-use crate::coding::{Coding, Pool};
+use crate::{
+    coding::{Coding, Pool},
+    pages::Kind,
+};
 
 /// Whose names are noted. That is three times as many as there can be buffers.
 const MAX_CHUNKS: usize = 1024;
@@ -43,12 +46,16 @@ struct Landed {
 }
 
 impl Kept {
-    /// Room for the coding of a chunk of this length, if anyone is likely to ask for it.
+    /// Room for the clear coding of a chunk of this length, if anyone is likely to ask for it.
     pub fn room_for(&self, raw_len: u32) -> Option<Coding> {
+        self.room_of_kind(Kind::Clear, raw_len)
+    }
+
+    pub(crate) fn room_of_kind(&self, kind: Kind, raw_len: u32) -> Option<Coding> {
         if self.recent.lock().credit == 0 {
             return None;
         }
-        let take = || self.pool.take(raw_len as usize);
+        let take = || self.pool.take(kind, raw_len as usize);
         let coding = take().or_else(|| self.drop_one_passed_over().and_then(|()| take()))?;
         let credit = &mut self.recent.lock().credit;
         *credit = credit.saturating_sub(1);

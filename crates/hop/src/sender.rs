@@ -127,12 +127,12 @@ impl Sender {
     }
 
     async fn send_parcel(&self, connection: &mut Connection, coding: &Coding) -> io::Result<()> {
-        let sealed = coding.sealed.as_ref().expect("it is a parcel");
+        let (sealed, pages) = coding.parcel().expect("it is a parcel");
         let (mut socket, share) =
             (connection.announce(sealed).await?, |of, part: &_| share(of, part, sealed.len));
         for part in parts(0..sealed.len, self.write_bytes) {
             self.pay(share(coding.len, &part), share(coding.raw_len, &part)).await;
-            socket.send_file(&coding.pages().file, part.start as u64, part.len()).await?;
+            pages.lend(&mut socket, part).await?;
         }
         Ok(())
     }

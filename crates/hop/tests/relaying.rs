@@ -1,6 +1,6 @@
 //! A chunk crosses two fast streams, with a relay between them.
 
-use std::os::fd::AsFd;
+use std::{collections::HashSet, os::fd::AsFd};
 
 use chainload_codec::synthetic::{Format, Weights};
 use chainload_hop::{Answered, Coding, Content, Decoder, Effort, Kept, PIECE_BYTES, Sender};
@@ -22,21 +22,37 @@ async fn stream(is_encrypted: bool) -> (Connection, Connection) {
     (near, far)
 }
 
+/// That of an agent with a follower.
+fn followed() -> Kept {
+    let (kept, name) = (Kept::default(), (Digest([0; 32]), 0));
+    kept.handle_verified(name, None);
+    kept.take(name);
+    kept
+}
+
 /// Returns how it was answered, and what the receiver has kept.
 async fn hop(
+    stream: &mut (Connection, Connection),
+    sender: &Sender,
+    chunk: (&[u8], Option<Effort>),
+    coding: Option<Coding>,
+) -> (Answered, Option<Coding>) {
+    hop_into(&followed(), stream, sender, chunk, coding).await
+}
+
+async fn hop_into(
+    kept: &Kept,
     (near, far): &mut (Connection, Connection),
     sender: &Sender,
     (raw, wanted): (&[u8], Option<Effort>),
     coding: Option<Coding>,
 ) -> (Answered, Option<Coding>) {
-    let (kept, name, is_parcel) = (Kept::default(), (Digest([0; 32]), 0), far.is_encrypted());
-    kept.handle_verified(name, None);
-    kept.take(name);
+    let is_parcel = far.is_encrypted();
     let (mut decoder, mut got, mut filled) = (Decoder::default(), vec![0; raw.len()], 0);
     let receive = async {
         let mut from = near.split().0;
         decoder.expect(raw.len() as u32, wanted.is_some());
-        decoder.begin_keeping(&mut from, &kept, wanted)?;
+        decoder.begin_keeping(&mut from, kept, wanted)?;
         while filled < got.len() {
             filled += decoder.read(&mut from, &mut got[filled..]).await?;
         }
@@ -100,4 +116,38 @@ async fn a_relay_sends_the_ciphertext_that_came_and_a_second_sealing_shares_none
     );
     assert!(fresh.len() == first.len() && !shares_a_block(&first, &fresh));
     assert!(!first.windows(16).any(|it| it == &raw[..16]));
+}
+
+/// Packets that wait unread stand for a retransmission that waits in a queue after the receipt: both refer to the lent pages.
+#[tokio::test]
+async fn a_packet_that_outlives_its_receipt_carries_nothing_clear() {
+    let sender = Sender::new(None, true, |_, _| {});
+    let (raw, weights) = (&noise()[..8 << 10], Weights::new(Format::Bf16).draw(8 << 10, 1));
+    let mut leaks = Vec::new();
+    for source in ["a pack", "a link in the clear", "an encrypted link"] {
+        let (kept, (near, mut far)) = (followed(), stream(true).await);
+        let (_, parcel) = hop_into(&kept, &mut stream(true).await, &sender, (raw, None), None).await;
+        let answered = sender.answer((&mut far, true), Content::Read(raw), None, parcel).await.unwrap();
+        let Answered::Lent(parcel) = answered else { panic!("it was sealed again") };
+        parcel.handle_receipt();
+
+        let next = if source == "a pack" {
+            let mut coding = kept.room_for(weights.len() as u32).unwrap();
+            coding.push_block(0, &weights);
+            coding
+        } else {
+            let (mut link, wanted) = (stream(source == "an encrypted link").await, Some(Effort::Full));
+            let wanted = wanted.filter(|_| !link.0.is_encrypted());
+            hop_into(&kept, &mut link, &sender, (&weights, wanted), None).await.1.unwrap()
+        };
+
+        drop(far);
+        let tap = near.tcp().as_fd().try_clone_to_owned().unwrap();
+        let mut heard = Vec::new();
+        tokio::net::TcpStream::from_std(tap.into()).unwrap().read_to_end(&mut heard).await.unwrap();
+        assert!(heard.len() > raw.len());
+        let clear = HashSet::<_>::from_iter(next.plain().unwrap_or(&weights).windows(32));
+        leaks.extend(heard.windows(32).any(|it| clear.contains(it)).then_some(source));
+    }
+    assert!(leaks.is_empty(), "{leaks:?}");
 }

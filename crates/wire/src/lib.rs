@@ -28,7 +28,7 @@ pub use dialer::Dialer;
 pub use error::{SecurityError, WireError};
 pub use halves::{ReadHalf, WriteHalf};
 pub use listener::Listener;
-pub use records::{Room, Sealed};
+pub use records::{OffTheWire, Room, Sealed};
 pub use route::Advertised;
 pub use security::{Secret, Security};
 pub use throttle::Throttle;

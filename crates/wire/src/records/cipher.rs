@@ -68,17 +68,21 @@ impl Cipher {
         end
     }
 
-    /// In place, unless there is somewhere else for the `content`. The library wipes what a forged record gave.
-    pub fn open(&mut self, sealed: &mut [u8], tag: &[u8], content: Option<&mut [u8]>) -> Result<(), Forged> {
-        let (header, tag) = (header_of(sealed), tag.try_into().or(Err(Forged))?);
-        with_next!(self, |aead| match content {
-            Some(content) => {
-                let mut decryptor = aead.decryptor(&header, content);
-                decryptor.update(sealed).and_then(|()| decryptor.finalize(tag)).map(drop)
-            }
-            None => aead.decrypt_in_place(sealed, tag, &header),
+    /// `record` is without its header. The library wipes what a forged one gave.
+    pub fn open(&mut self, record: &[u8], content: &mut [u8]) -> Result<(), Forged> {
+        let (sealed, tag) = record.split_last_chunk().ok_or(Forged)?;
+        let header = header_of(sealed);
+        with_next!(self, |aead| {
+            let mut decryptor = aead.decryptor(&header, content);
+            decryptor.update(sealed).and_then(|()| decryptor.finalize(tag)).map(drop)
         })
         .or(Err(Forged))
+    }
+
+    pub fn open_in_place(&mut self, record: &mut [u8]) -> Result<(), Forged> {
+        let (sealed, tag) = record.split_last_chunk_mut().ok_or(Forged)?;
+        let header = header_of(sealed);
+        with_next!(self, |aead| aead.decrypt_in_place(sealed, tag, &header)).or(Err(Forged))
     }
 
     pub(super) fn next_nonce(&mut self) -> [u8; 32] {

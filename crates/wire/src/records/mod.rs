@@ -18,7 +18,7 @@ mod tests;
 pub(crate) use cipher::Cipher;
 pub(crate) use opener::Opener;
 pub(crate) use parcel::ParcelKey;
-pub use parcel::{Room, Sealed};
+pub use parcel::{OffTheWire, Room, Sealed};
 pub(crate) use sealer::Sealer;
 
 const HEADER_BYTES: usize = size_of::<u32>();

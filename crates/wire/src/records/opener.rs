@@ -9,7 +9,9 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
 use super::cipher::Forged;
-use super::{Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, ParcelKey, Room, Sealed, Stride, TAG_BYTES};
+use super::{
+    Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, OffTheWire, ParcelKey, Room, Sealed, Stride, TAG_BYTES,
+};
 
 thread_local! {
     /// The buffer that was last emptied, which is still in the CPU's cache.
@@ -126,43 +128,43 @@ impl Opener {
             if out.remaining() == 0 {
                 return Ok(());
             }
-            let (arrived, aside) = match &mut self.tape {
-                Some(tape) => (&mut tape.room.bytes()[..tape.filled], Some(&mut self.buffer)),
-                None => (&mut self.buffer[..], None),
-            };
-            let Some((header, rest)) = arrived[self.next..].split_first_chunk_mut() else { return Ok(()) };
+            let arrived =
+                self.tape.as_ref().map_or(&self.buffer[..], |tape| &tape.room.records()[..tape.filled]);
+            let Some(header) = arrived[self.next..].first_chunk() else { return Ok(()) };
             let len @ 1..=MAX_CONTENT_BYTES = u32::from_le_bytes(*header) as usize else {
                 return Err(Forged);
             };
-            let Some(record) = rest.get_mut(..len + TAG_BYTES) else { return Ok(()) };
-            let ((sealed, tag), start) = (record.split_at_mut(len), self.next + HEADER_BYTES);
+            let start = self.next + HEADER_BYTES;
+            let end = start + len + TAG_BYTES;
+            let Some(record) = arrived.get(start..end) else { return Ok(()) };
             let cipher = match &mut self.parcel {
                 Parcel::None => &mut self.link,
                 Parcel::Open(_, cipher) => cipher,
                 Parcel::Due(room) => {
-                    self.link.open(sealed, tag, None)?;
-                    let (key, room) = (ParcelKey::sent_under(&self.link, sealed)?, room.take());
-                    self.next = start + len + TAG_BYTES;
+                    let mut secret = vec![0; len];
+                    self.link.open(record, &mut secret)?;
+                    let (key, room) = (ParcelKey::sent_under(&self.link, &secret)?, room.take());
+                    self.next = end;
                     self.parcel = Parcel::Open(key.clone(), key.cipher());
                     room.into_iter().for_each(|room| self.start_tape(room));
                     continue;
                 }
             };
             if len <= out.remaining() {
-                cipher.open(sealed, tag, Some(out.initialize_unfilled_to(len)))?;
+                cipher.open(record, out.initialize_unfilled_to(len))?;
                 out.advance(len);
             } else if out.remaining() < wanted {
                 // The next read may have room for it, which saves a copy.
                 return Ok(());
-            } else if let Some(aside) = aside {
-                aside.resize(len, 0);
-                cipher.open(sealed, tag, Some(aside))?;
+            } else if let Some(tape) = &self.tape {
+                self.buffer.resize(len, 0);
+                cipher.open(&tape.room.records()[start..end], &mut self.buffer)?;
                 self.opened = 0..len;
             } else {
-                cipher.open(sealed, tag, None)?;
+                cipher.open_in_place(&mut self.buffer[start..end])?;
                 self.opened = start..start + len;
             }
-            self.next = start + len + TAG_BYTES;
+            self.next = end;
         }
     }
 
@@ -173,7 +175,7 @@ impl Opener {
         cx: &mut Context,
     ) -> Poll<io::Result<usize>> {
         if let Some(Tape { room, filled }) = &mut self.tape
-            && let spare @ [_, ..] = &mut room.bytes()[*filled..]
+            && let spare @ [_, ..] = &mut room.records_mut(OffTheWire(()))[*filled..]
         {
             let len = spare.len().min(self.stride.buffer_bytes());
             return pin!(socket.read(&mut spare[..len])).poll(cx).map_ok(|count| (*filled += count, count).1);
@@ -191,16 +193,16 @@ impl Opener {
     /// Moves what is unopened to the start of `room`, if it fits.
     fn start_tape(&mut self, mut room: Box<dyn Room>) {
         let unopened = &self.buffer[self.next..];
-        let Some(place) = room.bytes().get_mut(..unopened.len()) else { return };
+        let Some(place) = room.records_mut(OffTheWire(())).get_mut(..unopened.len()) else { return };
         place.copy_from_slice(unopened);
         (self.tape, self.opened, self.next) = (Some(Tape { room, filled: unopened.len() }), 0..0, 0);
     }
 
     /// Moves what is unopened back to `buffer`.
     fn stop_tape(&mut self) -> Option<Box<dyn Room>> {
-        let Tape { mut room, filled } = self.tape.take()?;
+        let Tape { room, filled } = self.tape.take()?;
         self.buffer.clear();
-        self.buffer.extend_from_slice(&room.bytes()[self.next..filled]);
+        self.buffer.extend_from_slice(&room.records()[self.next..filled]);
         (self.opened, self.next) = (0..0, 0);
         Some(room)
     }

@@ -15,10 +15,14 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use super::Cipher;
 use super::cipher::Forged;
 
-/// Where a parcel's records arrive, and stay.
+/// Where a parcel's records arrive, and stay. They are never opened there.
 pub trait Room: Any + Send + Sync {
-    fn bytes(&mut self) -> &mut [u8];
+    fn records(&self) -> &[u8];
+    fn records_mut(&mut self, _: OffTheWire) -> &mut [u8];
 }
+
+/// Shows that what is to be written is just what came on an encrypted link. No other crate can make one.
+pub struct OffTheWire(pub(super) ());
 
 /// A whole parcel that lies at the start of a [`Room`]. All its tags were right.
 pub struct Sealed {

@@ -122,7 +122,11 @@ fn records_are_as_documented_before_and_after_the_key_changes() {
 }
 
 impl Room for Vec<u8> {
-    fn bytes(&mut self) -> &mut [u8] {
+    fn records(&self) -> &[u8] {
+        self
+    }
+
+    fn records_mut(&mut self, _: OffTheWire) -> &mut [u8] {
         self
     }
 }
@@ -158,10 +162,7 @@ fn open_parcel(
         now(|cx| opener.poll_read(socket, cx, &mut out))?;
         filled += std::num::NonZero::new(out.filled().len()).ok_or(ErrorKind::UnexpectedEof)?.get();
     }
-    Ok((
-        content,
-        opener.end_parcel()?.map(|(mut room, sealed)| (room.bytes()[..sealed.len].to_vec(), sealed)),
-    ))
+    Ok((content, opener.end_parcel()?.map(|(room, sealed)| (room.records()[..sealed.len].to_vec(), sealed))))
 }
 
 proptest! {
