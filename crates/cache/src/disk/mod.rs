@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_model::{ChunkId, VerifiedChunk};
+use chainload_model::{ChunkId, Part, VerifiedChunk};
 use chainload_watchdog::{Patience, Unheard, Watchdog};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
@@ -27,7 +27,7 @@ pub(crate) use self::{
     threads::{DiskThread, READERS, STALL_TIMEOUT, hangs, in_parallel},
 };
 use crate::{
-    Tier,
+    Placement, Tier,
     ledger::need::Asker,
     shared::SharedLedger,
     tiers::{open::probe_granule, replica::Replica, root::TierPath, staged::Staged},
@@ -160,11 +160,14 @@ impl Disk {
     }
 
     /// Blocks. For a prefetch.
-    pub fn create(&self, replica: Arc<Replica>, is_part_empty: bool) -> io::Result<()> {
+    pub fn create(&self, replica: Arc<Replica>, part: Arc<Part>) -> io::Result<()> {
+        let is_part_empty = part.chunks().is_empty();
         let (disk, made) = (self.clone(), replica.clone());
         let create = move || {
-            disk.make_real_room(&made, Some(Asker::IdleBackup))?;
             let ledger = &disk.ledger;
+            let rank =
+                ledger.lock().ranking.of_load(made.manifest.digest(), Placement::Only(Tier::Disk), &part);
+            disk.make_real_room(&made, Some(Asker::Prefetch(rank)))?;
             let staged = ledger.lock().find(made.id).map(|(_, entry)| entry.staged_part.clone());
             let note = || Staged::write(made.home(), &made.manifest, staged.as_ref().unwrap_or(&made.whole));
             let created = made.create().inspect(|()| _ = note());

@@ -70,7 +70,7 @@ impl Disk {
                     has_probed = true;
                 }
                 _ => {
-                    let cause = format!("the disk is too full: it must keep {FREE_PERCENT}% free");
+                    let cause = format!("No space left on the disk, which keeps {FREE_PERCENT}% free");
                     return Err(io::Error::new(io::ErrorKind::StorageFull, cause));
                 }
             }

@@ -152,8 +152,8 @@ impl Admitter {
     async fn create(&self, fill: Fill) -> Result<Arc<Fill>, AdmitError> {
         let replica = fill.replica().clone();
         if replica.is_on_disk() {
-            let (disk, is_part_empty) = (self.copier.disk.clone(), fill.part().is_empty());
-            apart(move || disk.create(replica, is_part_empty)).await??;
+            let (disk, part) = (self.copier.disk.clone(), fill.asked().clone());
+            apart(move || disk.create(replica, part)).await??;
         } else {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             let mut late_room = LateRoom::of(&fill);

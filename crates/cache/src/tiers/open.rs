@@ -14,6 +14,7 @@ use chainload_watchdog::Watchdog;
 
 use crate::{
     disk::threads::{DiskThread, hangs},
+    ledger::layout::DISK_ALIGN_BYTES,
     space::Space,
     tiers::{
         device::Device,
@@ -26,7 +27,7 @@ use crate::{
 /// The kernel's numbers for tmpfs, ramfs and hugetlbfs.
 const MEMORY_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
-/// A tier that is `None`, or whose cap is 0, is off.
+/// A tier that is `None`, or whose cap is 0, is off. So is a disk tier of one block or less.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub accel: Option<TierConfig>,
@@ -119,10 +120,12 @@ pub struct Tiers {
 
 impl Tiers {
     pub(crate) fn open(
-        config: Config,
+        mut config: Config,
         accel: Arc<dyn Device>,
         watchdog: Arc<Watchdog>,
     ) -> Result<Self, OpenError> {
+        // Its fence alone would fill it.
+        config.disk.take_if(|it| (1..=DISK_ALIGN_BYTES).contains(&it.cap_bytes));
         let granules = Space([rustix::param::page_size() as u64; 3]);
         let mut tiers = Self {
             roots: [None, None, None],
@@ -159,10 +162,10 @@ impl Tiers {
         Ok(tiers)
     }
 
-    /// A cap of 0 would mean that the tier is off.
+    /// No cap is smaller than the fence, and one of 0 would mean that the tier is off.
     fn set_cap(&mut self, tier: Tier, cap_bytes: u64, fence_bytes: u64) {
-        self.fences[tier] = fence_bytes.min(cap_bytes - 1);
-        self.caps[tier] = cap_bytes - self.fences[tier];
+        self.fences[tier] = fence_bytes;
+        self.caps[tier] = cap_bytes.saturating_sub(fence_bytes).max(1);
     }
 
     /// Its root, what a file's size is rounded up to there, and what its fence takes.

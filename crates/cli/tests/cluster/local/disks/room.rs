@@ -1,6 +1,7 @@
 //! Tiers on a machine that has less room than their caps say.
 
 use anyhow::Result;
+use chainload_abilities::known_bug;
 use chainload_lab::wait_until;
 use chainload_model::Tier;
 
@@ -33,10 +34,46 @@ fn a_disk_that_is_crowded_for_a_while_takes_nothing_then_and_stages_afterwards()
     let on_disk = || host.listed(&model).and_then(|it| it.tiers.get(&Tier::Disk).copied()).unwrap_or(0);
     host.load(&model)?;
     host.must(&["prefetch", &model, "--tier", "disk", "--detach"])?;
-    wait_until("it gives up", || host.log().contains("the disk is too full") || on_disk() > 0)?;
+    wait_until("it gives up", || host.log().contains("No space left") || on_disk() > 0)?;
     assert_eq!(on_disk(), 0);
     std::fs::remove_file(host.path("disk/other"))?;
     wait_until("it is staged", || on_disk() == 8_000_000)
+}
+
+#[test]
+fn a_later_rollout_takes_an_earlier_ones_room_on_a_disk_that_is_smaller_than_its_cap() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
+    let _agent = host.boot(&["--disk-size", "2TB"])?;
+    for name in ["earlier", "later"] {
+        let model = host.publish(name, &[25_000_000])?;
+        host.must(&["prefetch", &model, "--tier", "disk", "--timeout", "100s"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_does_a_declaration_that_is_above_a_pinned_one() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
+    let _agent = host.boot(&["--disk-size", "2TB"])?;
+    let mut declare = {
+        let (host, mut text) = (&host, String::new());
+        move |name| -> Result<_> {
+            let model = host.publish(name, &[25_000_000])?;
+            text = format!("[[models]]\nmodel = \"{model}\"\ntier = \"disk\"\npin = true\n{text}");
+            std::fs::write(host.path("models.toml"), &text)?;
+            host.must(&["apply", host.path("models.toml").to_str().unwrap(), "--detach"])?;
+            Ok(model)
+        }
+    };
+    let is_pinned = |model: &str| host.listed(model).is_some_and(|it| it.pinned);
+    let low = declare("low")?;
+    wait_until("the first is pinned", || is_pinned(&low))?;
+    let high = declare("high")?;
+    wait_until("it wins or fails", || is_pinned(&high) || host.log().contains("No space left"))?;
+    known_bug("D42", "the pin keeps the disk", || assert!(is_pinned(&high), "the pin keeps the disk"));
+    Ok(())
 }
 
 #[test]
