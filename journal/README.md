@@ -43,6 +43,8 @@ The code and its reviews were written by language models. A *separate review* is
 
 - [coding](coding.md): We wrote our own codec for weights.
 - [hop-sealed-once](hop-sealed-once.md): A relay sends on the ciphertext that it received.
+- [storage-into-the-tier](storage-into-the-tier.md): Storage's bytes reach the tier in the hash's own pass.
+- [restarting-without-hashing](restarting-without-hashing.md): A restarted agent skips files that were verified while immutable.
 - [line-rate](line-rate.md): What it takes to receive, verify and forward 7.1 GB/s.
 - [readying-pages](readying-pages.md): Pages are populated without the file's lock, and small ones are made huge.
 - [full-size](full-size.md): A load gets streams by its cores before it gives up coding. 13.8 GB/s is still missed.

@@ -113,12 +113,18 @@ impl Store {
             entries.confirmations.extend(Confirmation::parse(ending));
         }
         all.retain(|model, entries| labels.contains_key(model) || !entries.is_cleared());
-        let has_modes = matches!(&*self.backend, Backend::Directory(_));
+        // A folder that denies every look is damage, and says nothing of who owns its entries.
+        let has_modes = async |model: &ModelRef| match &*self.backend {
+            Backend::Directory(directory) => directory.shows(&record_path(model)).await,
+            _ => false,
+        };
         let read = async |model: &ModelRef| match self
             .unless_absent(&record_path(model), || retrying(|| self.record_unless(&[], model)))
             .await
         {
-            Err(denial @ StoreError::Denied { .. }) if has_modes && asked != Some(&model.name) => {
+            Err(denial @ StoreError::Denied { .. })
+                if asked != Some(&model.name) && has_modes(model).await =>
+            {
                 Ok(Found::Private(denial))
             }
             outcome => outcome.map(Found::from),

@@ -274,6 +274,13 @@ impl Directory {
         Some(folder)
     }
 
+    /// Whether the entry can be looked at, which takes no right to read it.
+    pub async fn shows(&self, path: &str) -> bool {
+        let entry = self.root.join(path);
+        let look = move |_: &Watchdog| entry.symlink_metadata();
+        self.mount.call(path.into(), self.open_patience, look, |_, _| Ok(())).await.is_ok()
+    }
+
     pub async fn is_empty(&self) -> bool {
         let root = self.root.clone();
         let open = move |_: &Watchdog| std::fs::read_dir(&root);
