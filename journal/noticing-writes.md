@@ -66,3 +66,42 @@ runs, walking paths fell from 6.9% of the CPU to 2.3%. Another 1.8% was the mani
 ## Evidence
 `tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,
 with and without capabilities.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**When bytes are verified**
+
+| when | what is verified |
+| --- | --- |
+| a chunk leaves the disk for a peer | that chunk |
+| a chunk leaves memory for a peer | nothing here; the peer verifies it, and tells this node if it is wrong |
+| a peer says that a chunk was wrong, or asks for one whose file is gone or cut short | that chunk, and if it is rotten, all of the version in memory. New readers wait meanwhile |
+| a reader asks for a version that is in memory | any file that another process has changed in any way, has opened for writing, or has linked to. Stray files are removed. The rest is not read again |
+| that reader has waited for anything: a hash, another version, or a compile cache | the same again, until a look finds nothing new |
+| the agent starts | all that is in memory, since nobody watched it meanwhile. A version's new readers wait for that |
+| a file's last chunk lands | that file, if it was changed while it filled, was mended, or could not be watched. Early readers then get it at once |
+| a load resumes | the files that were changed since they were last looked at. After a restart it fetches meanwhile |
+| a version has readers | within a second, any of its files that another process has written, replaced or deleted. Writes through a mapping are looked for in 64 files a second |
+
+A rotten chunk is dropped, and counted in `rotten_chunks_total`. The version is then unfinished: the next load fetches just
+those chunks, and writes them in place once they are verified, so it needs no extra room. Until then, opening their file
+waits in [the gate](../docs/guides/first-token.md#the-gate), or without one fails with ELOOP. If the version is leased, the agent begins that load at once, unless root has put files of its own there, and repeats it if it fails.
+A file that root has deleted or replaced counts against its tier for as long as a reader holds it. If that leaves no room to fetch it again,
+the load fails, and says to restart the readers.
+
+**Dates**
+
+A file's modification time comes from its version, so `rsync` and other tools that compare sizes and dates tell versions apart. It is the same on every node,
+in parts, gates and volumes: the start of 1981, plus a quarter of the digest's first eight hexadecimal digits in seconds. Folders have the start of 2000.
+
+**After a failure**
+
+| failure | what happens |
+| --- | --- |
+| The agent restarts with one memory tier off. | The other part of a version that lay in both is kept, and counts as used, until its room is needed. |
+| Root gives a model's files away, as with `chown -R`. | The next load fetches them again. Unless the agent is root it cannot remove the old ones, which count against the cap. If that leaves no room, the load fails, and names the folders to delete. |
+| Root makes a model's files immutable. | They are served if they are sound. A spoilt one is set aside and replaced in the same way. |
+| The agent is forbidden even that. | The load fails. That copy is dropped once it has no readers, and the next load makes a new one. A pinned one stays until `unpin`. |
+| Files cannot be removed. | Their space stays taken, and the agent tries again every second. |

@@ -21,3 +21,31 @@ A renamed node and a neighbour leave the same files, so each rule lost a pin ([F
 Its own are then deleted, so that they cannot come back. Another name's are left, since they may be a neighbour's.
 
 **Cost.** A rename needs one step by hand. A damaged list is no longer mended from a spare: commands fail, and pinned copies stay, until `forget`.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**The list of pins**
+
+| the agent has | its state folder is |
+| --- | --- |
+| `--state-dir` | that folder. `state` under `--disk-dir` counts as none given |
+
+So pins outlast a reboot, any change of the tiers' flags, and a disk tier that comes back late, empty, old or damaged. In a container, mount a folder of the host at
+`/var/lib/chainload/state`, as the chart does. If the default folder would go with a reboot or with its container, the list is in `state` under `--disk-dir`.
+
+| trouble | what happens | what to do |
+| --- | --- | --- |
+| The state folder is another agent's. | `pin`, `unpin`, `evict` and `forget` fail, and `status` says why. | See above. |
+| The list cannot be written. | `pin` and `unpin` exit with 1, and the pins stay as they were. | Mend the folder, and repeat the command. |
+| A write hangs or is not synced, or the agent dies before it answers. | They exit with 74: the command may take effect. | Repeat it. |
+| A disk tier that the node has used is off, or not mounted. | `evict` removes the copies that it can reach, and exits with 1. | Bring the disk back and repeat it, or run `chainload forget`. |
+| Any other tier folder is out of reach: it was replaced or mounted over, or is in memory and off. | `evict` succeeds. If that folder comes back, it loses its copy first; or all that are not pinned, if it has missed 800 evictions. | Nothing. The list remembers the last eight folders of each tier. |
+| The agent starts, and the list is missing, damaged or older than a tier folder. | `pin`, `unpin` and `evict` fail, and `status` says why. If there were pins, nothing is evicted from the tier folders that were in use with them. Loads that have room go on, and after a reboot all of memory is theirs. | Bring the list back, or run `chainload forget` and pin again. |
+
+`chainload forget` acts on one node, and deletes nothing. A forgotten disk that does come back brings its copies with it, and may need a second `forget`.
+
+Pins last as long as the state folder does. If it is deleted or restored from a backup, the agent can tell only while a tier folder is left.
+
+A [restored](../docs/concepts/registry.md#backups) folder loses the copies that have been evicted since, even if `evict` found none at the time. A leased copy always stays.

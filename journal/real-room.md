@@ -16,3 +16,12 @@ A prefetch first evicted only idle copies here, so a later rollout never displac
 **Not chosen:** giving room back when other files grow. One full disk would then empty the tier. And a strict 15% would turn the tier off on any crowded laptop, so it may always have 1%.
 
 **Still open:** the memory tiers go by their caps and cgroup, and not by a smaller tmpfs or by evicted files that others keep open.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**Tiers and leases**
+
+The disk tier also goes by its file system's real room. It grows until 15% of that is free, and then evicts to make way for newer versions.
+A copy that still finds no room fails as on a full disk, and is tried again. Where other files have taken more, the tier keeps what it has, and may always have 1% of the disk.

@@ -45,3 +45,18 @@ session has the directory read again before it does anything. etcd sends changes
 Without the flag the node may not measure its link. A card's nominal speed is often unknown or far off in a virtual machine, so the agent
 keeps the best rate of its earlier fetches in its state directory. If a restore runs below that for a second, and the node knows of a peer,
 the log and `status` name the flag. A node that has lost its state directory says nothing.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**Restoring from peers**
+
+A disk is often slower than the network. With `--restore-from-peers`, a node reads its disk and fetches from peers at once, and each
+chunk comes from whichever is quicker. Storage is not read for what the disk holds, unless the disk hangs or the chunk is rotten.
+Each node reads in a different order, so the flag helps even when the whole fleet has lost power. With no network, the disk does it all.
+
+A node that lacks the version needs no flag. If no peer has it in memory, many peers' disks feed the node at once, and storage adds what they cannot.
+
+An agent remembers its link's peak rate in `link-rate`, in its `--state-dir`. Delete that file if you move the node, or its image, to a link that is 20 times slower or more.
+Otherwise the link counts as fallen, and its domain may read chunks twice.

@@ -54,3 +54,32 @@ flagging and every restart change it too, so most readers would wait for an agen
 The look errs the other way if files were only touched, and no agent has hashed them within 10 s. Two more outside checks play their accident by a brief command, and need that to exit with 0. It now gives 65, since nobody can tell its own write from another's.
 
 W17 had been marked fixed, and its test removed. Its title is still true, so both are back.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**Under a running reader**
+
+Readers share one copy, so the agent makes it **immutable** (`chattr +i`), which stops even a container's root from changing it. That happens before the first
+reader starts, and is undone a second after the last, or when the agent stops. An early reader's gate is read-only, and stays until the flag is set.
+The flag takes `CAP_LINUX_IMMUTABLE`, the agent's or its gate's, and Linux 6.0. We trust root not to lift it. Where it cannot be set, the files are read-only to every other user, and we trust root not to write to them.
+To delete a tier whose agent stopped under a reader, or was killed within a second of one, first run `chattr -Rf -i` on it.
+While `chainload gate` is down, an immutable copy is not evicted, and a new part of it waits. An agent that can never clear the flag refuses a load that needs that room.
+
+If a file changes all the same, or is found rotten, **its readers are ended**, since they may have copied the wrong bytes. They are told before the file is taken
+away for mending, and through their leases, so a restart of the agent loses nothing. The next reader gets the mended version.
+
+| reader | what happens |
+| --- | --- |
+| under `run` | The command and all that it started get SIGTERM, and SIGKILL 10 s later. `run` names the file, and exits with 65. The same holds if its tier is deleted. |
+| a daemon that `run` has left | It gets the same signals. The agent's log names the file. |
+| Python | The process, its forks and all that it has started since `open` get the same signals, and the cause goes to standard error. With `end_if_spoilt=False`, call `Model.check()` instead. |
+
+A reader whose path is deleted, replaced or pointed elsewhere is ended in the same way.
+`touch`, `chmod` and a stray file end nobody. After `chown`, readers are ended when another load has to replace the files.
+
+A reader of a whole version that has been immutable all along makes no check at exit. Readers of parts, readers in a gate, and those on a node without the flag do, since
+the agent takes up to a second to notice a write, or longer for one through a mapping. Such a reader looks at its files once more when its command succeeds, its Python model is closed or its Rust lease is dropped, or it exits with either in hand. For that, Python's `open` wraps `os._exit`.
+A running agent then examines them all. If none answers, the reader hashes the files in its folder itself, on all cores. Python needs the `chainload` command for that.
+A reader that cannot hash goes by times: if a file is missing or has another modification time, it waits up to 10 s for an agent to verify the version, and fails without that.

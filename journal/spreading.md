@@ -19,3 +19,16 @@ With no gate, the load waits if some tier is large enough, and otherwise exits w
 
 A version that is larger than the accelerator no longer uses any of it, and an idle version may be evicted where spreading would have spared it.
 Nothing could be deleted, since nodes with a gate still spread. A waiting load plans twice on a node that has both tiers; that was not timed.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**Where a version goes**
+
+Only if neither tier can be cleared for it is it *spread*, with some of its files in each. One file is never split. Two file systems cannot share
+a folder, so this needs the [gate](../docs/guides/first-token.md#the-gate), which shows them as one. On a node with no gate, such a version waits for a tier
+that is large enough, or is refused with exit 73 if there is none.
+
+- A spread version, or a part of one, needs no room for a second copy: its files in the accelerator stay there, and the rest join them. All its readers wait for that, and if it fails or the agent restarts,
+  the version stays as it was. A pinned one does need that room, and otherwise [is refused until `unpin`](../README.md#known-issues).

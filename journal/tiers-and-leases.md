@@ -150,3 +150,117 @@ kind of charge, and was not built. A new version still needs its raw size while 
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
 - Two more have been closed since: [H9](bugs/H9-hung-disk-measured-under-the-lock.md) and [H9b](bugs/H9b-prefetch-queued-on-a-hung-disk.md).
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.
+
+**Tiers and leases**
+
+The agent works in a folder `chainload-<tier>` under each directory, and locks it against other agents. Mount
+the memory tiers with `huge=within_size`, and make each file system at least as large as its cap. The agent
+warns at start if a memory tier is not in memory, or is smaller than its cap. It refuses a directory
+
+Beyond the model's size, allow 5 KiB a file and 33 bytes a chunk, and about twice that on disk or when spread. Add the size of the
+safetensors headers, which the manifest repeats.
+
+A cap counts whole reservations, rounding to pages or blocks, manifests, evicted files that the agent still has open, files that root has put
+beyond its removing, and those that root has deleted or replaced under a reader. It cannot count a file that a process keeps open after its lease has ended.
+Files that a stopped gate keeps stay charged, and a load that needs their room waits until that gate is continued or killed.
+
+**Where a version goes**
+
+- Unleased versions are **demoted** from the accelerator to RAM to make room, and from memory to disk. A plain `run` demotes at most 1 GiB, and past that goes to RAM itself.
+  It waits for another load's demotion only if it has no room without it, and takes the accelerator from a rollout with `--tier accel` only if it has no other room. `run --tier accel` and `prefetch` demote whatever it takes.
+- Only `--tier accel` **promotes** a version from RAM, and waits for that even under `--early`. Other readers get the best whole copy that there is.
+- A part stays in the accelerator even if RAM has more of its version. If a spread version has all of a part's files there, `--tier accel` is served from those.
+- A load takes room from a copy that it draws on last, and only as many files as it must.
+
+**The path of a version**
+
+Readers are given `names/NAME/DIGEST` beside it, which leads there, because engines choose a draft's method or a chat template by words in the path.
+A `/` in the name becomes `+`. A version's 65th name on one node gets the plain path.
+
+If a version is promoted while it has readers, the link moves to the new copy, and both copies stay until those readers have gone.
+A `run` that was waiting meanwhile gets the new copy. The link does not move back while that copy is whole.
+
+**Waiting for space**
+
+The versions of one `run --with` wait together, and hold nothing until all of them fit. One of them that is cached stays where it is
+if the others fit around it. If not, it is demoted, or else loaded again. What is cached and unleased decides only where they go:
+whether they fit is worked out as if it were not there, unless all of them are in memory already. The lease of a reader that
+[started early](../docs/guides/first-token.md) keeps the whole reservation, even across a restart of the agent.
+
+| situation | what happens |
+| --- | --- |
+| a prefetch is in the way | the prefetch yields, and tries again later; fetches that it still has in flight after 3 s are given up |
+| leases or other loads are in the way | it queues in order of arrival, and says which versions it waits for; `--no-wait` exits with 75 |
+| a cancelled load's reads are still in flight | it queues until they have landed or failed |
+| those ahead can use only one memory tier | a reader that fits in the other passes them, and goes there; a drain still holds it back |
+| pins are in the way, or files that cannot be removed | it queues, but later loads may pass it |
+| idle files are immutable, and no gate can clear that | refused (exit 1); with `--gate-socket`, a reader first waits 30 s for the service, and a prefetch goes on waiting |
+| leases are in a prefetch's way | the prefetch queues, perhaps for long (below), and later loads may pass it |
+| larger than the caps | refused at once with the sizes (exit 73) |
+| only its own version's pin is in the way, or leases that its reader says it has | refused at once, with what to release (exit 73) |
+| so tight over both memory tiers that the search for a placement gives up | refused at once, with how much more would do (exit 1) |
+
+Leases that always overlap cannot starve a queued reader. Once it has been blocked at the head of the queue for 30 s, and the
+leases that were in its way have ended only for newer ones to take their place, the next reader of such a version or part starts a **drain**.
+Those readers then wait (or exit with 75, under `--no-wait`), so that the leases can run out. A drain lasts about as long as the
+earlier leases took to end: at first between 2 and 16 s, and then 2 to 16 times the last one, with at least 30 s between.
+A lease that lasts, such as a server's, or a load in progress causes no drain, since none would help. `pin` a version whose readers must never wait.
+
+A prefetch causes no drain, and goes after every queued reader: servers are never held back so that a version nobody
+reads yet can replace theirs. So it waits for as long as their leases overlap, naming what is in its way, until its
+rollout expires. Other prefetches pass it meanwhile. `--tier disk` needs no lease to end.
+If readers keep evicting what a prefetch has fetched, it rests between tries: 30 s at first, and twice as long each time, up to an hour.
+
+A load begins while its victims are still being unlinked. It writes only into the space that their files have already given back,
+so the cap holds throughout. A file's space comes back all at once, so a victim of one huge file is waited for whole.
+
+Versions that another of the same name has replaced are evicted first, in a rollback too, then the one that usually goes
+longest between loads ([the comparison](eviction-policy.md)). What a live rollout wants goes last, unless a newer version has replaced it.
+A rollout takes the idle files beside an earlier one's part before that part, on disk too. A victim that is still being written to disk
+is given up to 5 s to get there.
+
+**Leases and pins**
+
+Every descendant of `run`'s command has the lease too, whatever user, session or environment it moves to. The command's parent is an idle process,
+`lease-keeper`, which adopts orphans and holds the lock until the last has ended. So `run` returns with its command, and a daemon keeps its model; `ls` names the daemon.
+A descendant cannot give the lease up. Start what should have none, such as a server's successor, from outside `run` or through a service manager.
+If the keeper is killed, a `run` that is still there kills the command and all that it started. After `run` has returned, only a daemon's own descriptor then counts.
+
+A lease is alive until the agent knows that it is dead. An agent that is out of descriptors evicts nothing on a guess.
+If the agent restarts with another `--ram-dir`, it looks in the old one for the leases on a version
+that spans both tiers. If that directory has gone, it keeps the version's other part, and logs which folder to delete.
+
+`chainload ls` shows each version's tiers and lease holders. A version that is published under several names is listed under the first
+that this node loaded, and answers to the first eight and the latest eight that it has loaded or pinned. It says "on disk" only of a copy that would survive a power cut.
+
+**After a failure**
+
+| failure | what happens |
+| --- | --- |
+| The node reboots or loses power. | Memory is refilled from disk, and each chunk is verified. What had not been synced is read back at start. Only what had not reached the disk is fetched, unless you [ask for more](../docs/concepts/tiers.md#restoring-from-peers). |
+| Chunks rot on disk. | They are fetched again. Once peers have met two, the whole copy is checked. The manifest is stored twice, and mended from the sound copy. |
+| Files on disk are deleted, or a record or its marks are spoilt. | The list of pins is put back within seconds. Each copy is checked once a minute, and by a prefetch. It is not "on disk" until its record, and what memory has of its chunks, are written again. A copy that has no record at start is kept, unless its room is needed and it is not pinned, and is listed again once its version is asked for. |
+| Copies are restored into the disk tier's folder from a backup. | Each is taken up and verified once it has not grown for 10 s. One that the tier already has whole is removed, and so is one that has no room, unless it is pinned. |
+| The disk tier's folder is deleted, replaced or mounted over. | The agent moves to the new one within a second, forgets the old one's copies without removing any, and reads the new one as at a start. It writes what is in memory there, and a prefetch to disk that is under way begins again. |
+| The disk tier has no room for a version. | The load goes on, and the parts that are in use are written if they fit. The log, `status` and `versions_not_on_disk` say so, and it is written once there is room. For that, a version that is leased or pinned displaces those that are neither. Only a prefetch to disk displaces the files that a prefetch has staged in the last day, or whose rollout lasts. A restart, or another reader, does not change that. |
+| The disk is full, read-only, or returns errors. | Loads go on without it, and show as above. Nothing is evicted from a disk that is read-only. It is tried again every minute, and by each new load. A sync that fails forgets all that it should have covered. |
+| A read of the disk fails. | That chunk is fetched. It is also tried again, soon at first and then once a minute, and held again if it verifies. A copy whose record cannot be read at start is kept for the next agent, unless its room is needed and it is not pinned. Whatever is removed at start is logged. |
+| It is large enough, but full, as when a process still has an evicted file open. | The load waits for room, and fails in the same way after 10 s in which none comes free. |
+
+If the disk hangs, the agent waits 5 s, and then does without the disk tier until it answers. A hang that only a backup or a removal has met shows after about 25 s. Time in which the agent was paused does not count. Meanwhile:
+
+- Loads and peers get their chunks from the network instead.
+- A prefetch to disk fails with "the disk hangs", after 20 s if it is syncing. So does one that is queued for the disk's space, after 25 s.
+- `pin`, `unpin` and `evict` fail if [the list of pins](../docs/concepts/tiers.md#the-list-of-pins) is on that disk.
+- Otherwise `evict` frees memory, but fails, since a restart may undo it. Repeat it once the disk answers.
+
+A disk that hangs or fails as the agent starts stays off until it works again, and `evict` fails meanwhile.
+`ls` then says that the node may have more than it lists, as it does if the list of pins is lost. With `--fleet` or another scope it exits with 1. A memory tier that is off is only named.
+While a disk hangs, stop the agent with SIGTERM. One that is killed keeps its ports until the disk answers, so the next listens on another, and has no metrics meanwhile.
+Before Linux 5.9 it keeps its locks too, and no other can start.
+
+A copy stays open for writing until it is synced, so the disk cannot be remounted read-only while a load is stalled part-way.
