@@ -81,3 +81,18 @@ So other work on the machine does not explain the misses with a tail. In the run
 - A slow node with the only permit still reads everything.
 - Two seeds of open bugs failed in more orders. [Their counts](orders.md) are back at or under the earlier ones.
 - A store that shares a low rate among our reads looks slow to answer, and the depth then settles at two seconds of reads. That shut lenders out, so they now come first. A head with no lenders still goes that deep.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**When storage is slow to answer**
+
+A bucket may take 25 to 200 ms to begin each answer, and now and then many seconds. A node measures that delay, and keeps enough reads
+in flight to fill its link: up to 512 reads or 2 GiB for each version, and 384 MiB if the version is going to the disk tier. There is nothing to set.
+
+If a read takes four times as long as another domain's reads do, and at least a second, a second domain that is loading reads the chunk too. That is a *hedge*.
+It also gets around one node that reads storage slowly. Hedges add at most 2% to the chunks read, or four chunks for a small version, and `--stealing false` turns them off.
+
+No domain reads a chunk twice because storage is slow. So where only one domain is loading, or every domain's read of a chunk is late, or the 2% is spent,
+the load's end waits until that read is answered or [dropped](../docs/reference/stores.md#when-storage-fails). Other reads go on meanwhile.

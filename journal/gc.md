@@ -63,3 +63,15 @@ What it has forgotten, or lost with a damaged file, counts as used at that momen
 
 **A load that began during the hashing.** `gc` now hashes all that it may delete, asks the fleet again, plans again, and only then deletes. Asking before each version's turn would not do, since an earlier one may share its files.
 A load that begins in the deletion itself is like one that begins after it. To withdraw the record first, and then ask, would fail such a load just the same.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Stores, versions and tags**
+
+```text
+.chainload/versions/NAME@DIGEST.HASH   a note of one such folder, in case two publishers race for the record
+.chainload/versions/NAME@DIGEST.KIND-* a confirmation: when the version was published or restored
+.chainload/versions/NAME@DIGEST.MARK-* gc has closed or freed the version
+```

@@ -33,3 +33,20 @@ front ends is 12.6 s against its 10.2 s. So they should add 3 to 9 s on 32 cores
 A whole `resolve` in a directory took 9 to 11 ms, against 0.2.0's 7 to 9.
 
 From the code: while a login service is silent, each try to renew a key holds up reads for 30 s, though the old key is still good. That lasts for the key's last five minutes.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Kinds of store**
+
+**A store uses one login, and never falls back to another.** A denial and `chainload doctor` both say which. Rather than go on as the machine, a command or an agent
+stops at once, and names the setting, if it finds:
+
+- half a login, such as `AWS_ROLE_ARN` with no token file, or `AZURE_CLIENT_SECRET` with no tenant;
+- a profile or a file that is named and is not there, or that cannot be parsed, or a named or default profile whose keys are blank or malformed;
+- a login that we cannot make, such as an Azure connection string or certificate, or gcloud's `CLOUDSDK_AUTH_ACCESS_TOKEN`.
+
+A key that the bucket calls invalid or expired is read again at once from its profile, its program or its container.
+The accounts of `gcloud auth login` and `az login` are not looked for. A credential for HTTP is not passed on to another host that the store redirects to.
+`NO_PROXY` takes hosts, `.domain`, `*.domain` and networks. `host:port` counts for every port of that host.

@@ -38,3 +38,27 @@ A head that is restored from a backup cannot be told from a late request, so it 
 `origins/HASH` had kept the old fault, and a worse one: it lists a version for each name, so a publisher of one name could write back another's old line. It now uses the same numbers (`store/src/moves/`).
 Those order writes, but do not make a read and a write one step. So a publisher reads the last move only after taking its number, and tries again if the next number is taken by the time its own move has landed.
 A log of one line a move would need no second try, but every `run` of the URL would then read all of it.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Tags**
+
+`chainload tag --back llama:prod` moves it to the version that it named before, with the same check, and prints that version. It passes over removals and failed commands. Run twice, it returns to where it began.
+
+Each move has a number and files of its own, so a request that lands late cannot undo a later move. Leave those files in place.
+A move also holds its time, and names the move that it followed. So moves that are copied in from another store do not count, and nor do those that a writer's stale or partial view hid from it.
+A `tag` or `untag` that fails leaves the tag where it was, or exits with 74 if it could not move it back. `tag-history` leaves out a `tag` that changed nothing.
+A login for `tag` must be able to read and write `.chainload/tags/NAME@TAG*`. A tag is as fresh as the store's answers, so exempt `.chainload/tags/` from any cache in front of it.
+
+**Tags of earlier releases**
+
+They resolve as they did, and keep their history. Only `tag` and `untag` move a tag, and they never write `.chainload/tags/NAME@TAG`.
+
+| once this release has moved a tag | what happens |
+| --- | --- |
+| That file is written or deleted, by an earlier release or by hand. | `resolve` and `run` fail, saying that the tag is in doubt, and `gc` frees nothing. Set the tag again. |
+| An earlier `gc` runs. | It stops at `NAME@TAG.needs-0.4`, which it takes for a damaged tag. |
+| 0.3.0 reads a tag that it had set. | It fails, and calls the tag damaged. |
+| An earlier release reads a tag that 0.2.0 or a person had set, or 0.2.0 reads any. | It sees only that file. So upgrade the agents before the host that runs `tag`. |

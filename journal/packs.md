@@ -150,3 +150,17 @@ The keys changed `floats-1` and `difference-1` under their old names, as did a q
 | **Go back to the first formats, and refuse a bucket until `--packs-guarded` is given** | Chosen. Nothing leaks from a bucket by default. In a directory they are the publisher's alone until then, which leaves [B1a](bugs/B1a-pack-behind-a-web-server.md). |
 
 The code of the keys and of that layout is in commit 17dc3f97.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Packs**
+
+- **It takes room:** 0.67 of a BF16 model, or 0.84 of an FP8 one. A chunk that shrinks by less than 8% is left out, so keep the files.
+- **Packing reads the version once more,** after publishing it. If that fails or is killed, the version still loads. Run it again to finish a pack, or to mend one.
+- **A pack that is missing, cut, wrong or refused costs only time.** The agent warns, and reads the file: at once, or after about 10 s if the pack hangs.
+  One failure in twenty reads is forgiven while other reads work. Otherwise it leaves the pack alone for twenty
+  times as long as the failure took, and at least a second. Reads wait up to half a second for the pack's index, and then use the files until it has come.
+- **The record says whether there is a pack,** so a version without one costs no request. To drop a pack, delete `.chainload/packs/DIGEST`.
+  Publishing the version again brings that name's record up to date.

@@ -156,3 +156,53 @@ In an earlier run, a packed load from the directory gave only 2.8 GB/s just afte
 `object_store` builds its own client, and offers no way to race connections. It turned out to need none for most reads: while a connection is being made, its request takes
 any other that falls idle. What has no other is a load's first request, for the record or the manifest. Those are not chunks, so they are simply sent again after 0.5 and 1.2 s.
 A chunk's read that is alone on its thread still waits 3 s for a dead path, or 10 s with TLS. The gain was not measured in a fleet.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Kinds of store**
+
+Directories, HTTP, HTTPS and S3 (against `s3s-fs`) are tested by `scripts/test`. `scripts/test-clouds` adds Azure
+(against Azurite) and loading from GCS (against `fake-gcs-server`). NFS, publishing in GCS and the real clouds have not been run.
+
+Agents and `resolve` need only `GET` and `Range`; answers may be streamed, with no `Content-Length`. `publish`, `tag` and `versions` list or write, so for an HTTP store
+give them the directory or bucket behind it. The web server must not hide `.chainload`. They give up a request to a bucket
+after 30 s of silence, plus a second for each 16 KiB that it sends, and make it up to seven times. A bucket must support ListObjectsV2. `versions` names a damaged tag or record, lists the rest, and exits with 1, or with 77 if one is denied.
+
+**How fast one node reads**
+
+An agent reads on up to four threads for each load, and on up to 24 while those are busy. These rates are for 12 GB of BF16 in a tmpfs, on 32 virtual AMD EPYC cores that
+also ran nginx. Each range is of three runs of `scripts/measure-storage`. There, `publish` ran at 20 to 25 GB/s, and at 5.2 to 5.8 with `--pack`.
+
+| store | GB/s | with a pack |
+| --- | --- | --- |
+| directory | 10.6 to 14.3 | 10.7 to 13.9 |
+| HTTP | 13.1 to 14.4 | 14.2 to 15.8 |
+| HTTPS | 7.3 to 8.0 | 7.5 to 9.6 |
+
+**When storage fails**
+
+A chunk's read is one request. Timeouts, broken connections, 429 and 5xx are tried again by the agent, with backoff. A refusal such as 400 or 451, or a
+wrong range, counts as a forbidden file does, unless it is AWS's way of throttling. A read that nobody else can replace is never given up while bytes come, however slowly.
+With any kind of store, a node drops a late read once a peer can supply its chunk.
+
+Over a network, connecting may take 3 s, or 10 s with TLS. A read that waits for that takes any other connection that falls idle. A request for a record, a manifest or
+a pack's index is sent again on other connections after 0.5 and 1.2 s, and the first answer counts. After 2 s without a byte, the agent asks for `.chainload/probe`, which need not exist:
+
+| the probe is answered | the read is dropped after | or, while stalls repeat, up to |
+| --- | --: | --: |
+| at once | 8 s | 256 s |
+| after an outage | no more time | |
+| never | 12 s | 24 s |
+
+One dropped read at a time is left open, and if it is answered after all, later ones get
+twice as long as it took, until the store is quick again. So a slow store is read in the end, but its first chunks are read twice.
+
+A directory has no probe: a read is dropped once no call into it has made headway for 12 s, or for 1 s if the file
+has yet to open. Both limits grow to fit a slow directory. Further reads then
+fail at once, so that other nodes do the reading, until a stuck call ends or a trial gets through. Trials come every 6 to
+30 s, and more seldom once dozens of calls are stuck for good.
+
+Before an idle node reads for a loader, it looks up the version. It refuses if that takes over a second,
+plus twice what it took last time, and the loader goes on without it.

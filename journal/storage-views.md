@@ -120,3 +120,30 @@ every stuck call is back, because a stuck write may yet land. A store is only re
 
 For links that leave the store, we considered following those that root owns. But root unpacks other people's
 archives, so no link may leave.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**When storage fails one node**
+
+1. A node that finds a file forbidden, missing or changed, twice, stops reading that version from its own storage. Its
+   chunks go to other readers, and it loads from its peers. Each new load tries its own storage again, as does
+   one that has received nothing for 20 s.
+2. If every loader is in that state, idle agents read the manifest and the chunks for them.
+3. If a chunk that one node could not read is still missing after 1 s, every loader tries that one chunk, even if
+   it has failed on another, and one that succeeds reads on. So it is enough that each chunk can be read by some node,
+   and a source that really is bad costs each node about three chunks.
+4. When nobody is left to try, and nobody has come in 1.5 s, the loads fail, each with what its own node saw. If some nodes cannot reach storage at
+   all, or there are very many idle agents to ask, that happens 10 s after the last read that was getting anywhere.
+   A loader whose reads are failing is waited for until 45 s after storage last gave it a chunk.
+   Listed agents that have yet to answer, and the successors of dead seniors, are first waited for, for up to 15 s. One that has supplied the load has 30 s.
+   A node also fails by itself, once it has had no chunk for half a minute, or for five minutes while its upstreams answer, unless its planner says that another node is in the middle of a slow read.
+
+`status` lists such a node under TROUBLE with the cause, as do its log and any `run` that is kept waiting there. The gauge
+`chainload_storage_failing` is 1 for up to 15 minutes: until the read that failed succeeds, which the agent tries every 30 s, or a later load of that version reads storage well.
+`chainload_storage_errors_total` counts failed reads by reason. A store that cannot be reached at all (a closed port, an
+unknown CA, a directory that does not exist) is reported in the same places, but loads wait for it instead of failing.
+A version that a store does not list counts as missing files only on a node that loads it. If an idle agent's store lacks it, the node that asked it to lend says so under TROUBLE.
+A directory with nothing
+in it may be a bare mount point. Loads wait for one that the agent has read from before. Otherwise, if no peer can help, a load fails with 1 and says so, and one by 12 digits waits.

@@ -20,3 +20,16 @@ as verified, since its caches must serve offline. A wrong one among them stays, 
 So a transfer takes the places of all verified names, and a lender still tries each name that it has heard before it blames its storage.
 
 **The protocol** went from 10 to 12. 0.3.0 takes 11 for a version that it can speak, and would report a wrong secret.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Stores, versions and tags**
+
+The 12 digits that logs and tables show will do in place of a digest, if exactly one version of that name begins with
+them. An agent looks among what it holds and what the store lists, once, and the load is then of that exact version. If the
+store is down and the node holds no such version, the load waits. An HTTP store cannot be listed. Fleet commands and `--cancel` also look among the rollouts and what their nodes hold. Twelve digits are no defence against someone who can publish, so deploy with all 64,
+above all for a compile cache, which is code.
+
+A version loads only under a name that a store has recorded for it. The node or a peer may have seen that record earlier, so cached versions load while the store is down. A name that nobody has verified waits for the store.

@@ -44,3 +44,62 @@ Made-up layouts of diffusers with fp16 variants, Mistral with three formats, a P
 | The upload of a folder of mode 700 was readable by all. The top folder had been left out because temporary folders are all private. | It counts, as for `cp -r`. A copy that agents cannot read fails loudly, and a leak does not. |
 
 **Still so.** A lone `.safetensors` file that is not in that format only gets a warning. S3 answers 403 for a deleted file to a login that may not list, so `tag` then warns and goes on.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/reference/stores.md) leaves out.
+
+**Publishing**
+
+A version is its files' paths and bytes. Readers see every file as read-only, not executable and with one fixed time, and see no empty folder. `publish` names the empty folders
+that it leaves out: if an engine needs one, as a Triton ensemble does, put a file in it. In a folder that it can see the modes of, it also names a program, which a reader must copy before running it.
+
+- PATH is a folder or one file in the store, and `publish` says which it took. A bare path, such as `llama/06`, is taken from the store's
+  root, or failing that from the current folder. If the two give different places inside the store, it is refused. A path that begins with
+  `/`, `./` or `../` means what it does to a shell, so a bucket refuses it; the whole of a bucket store is named by its URL.
+- In a directory store, the files and their folders are synced to disk before the version is recorded.
+- A version has at most 262,144 files, whose paths add up to at most 16 MiB. Its folders are at most 64 deep, and their depths add up
+  to at most 1,048,576.
+- `--upload` takes a local folder instead, and first copies its files into a new folder under `chainload-uploads/` in the store.
+  It refuses a link that is not excluded. It is meant for [compile caches](../docs/guides/first-token.md#compile-caches). In a directory store, a copy is no more open
+  than its original, or than PATH or a subfolder that hid it. So agents of another user cannot read what came from a private folder, such as `mktemp -d` makes. A bucket has no modes, so it takes such files only with [`--uploads-guarded`](../docs/concepts/security.md#uploads).
+- The manifest repeats each safetensors header, up to 32 MiB in all, so `publish` reads the chunks that hold one twice. Such a manifest
+  is in format 2. Manifests in format 1 still load, but publishing their files again gives a new version.
+- Symlinks are followed as long as they lead to files inside the store, so a Hugging Face snapshot publishes as it is
+  if the store also holds its `blobs`. Agents follow no other link, so publishing cannot show anyone an agent's private files.
+  The version records where each link led, so it outlives a link such as `latest` that moves on. If the files move instead, loads follow the link.
+  A broken link, a socket, or a name that has a
+  control character or is not UTF-8 is an error.
+- `--include` and `--exclude` take patterns such as `'*.safetensors'` or `original`. They match paths within PATH, `*`
+  crosses folders, and `--exclude` wins. An `--include` that adds no file is an error, and an `--exclude` that matches none gets a warning.
+- `.cache` and `.git` are left out unless an `--include` names them, so two downloads of a model are the same version, and `publish` says so.
+  `.chainload`, and a draft that `run` has left in a compile cache, are always left out, which it says too. So is a deleted file that a mount shows until it is closed, as `.nfsXXXX`, `.fuse_hiddenXXXX` or `.__smbXXXX`.
+- If a file changes, appears or goes during the hashing or the upload, nothing is published. To be sure of that, `publish` reads an
+  upload twice, and so a folder in tmpfs. An interrupted `publish` leaves at
+  most a manifest, notes and markers that no record names, and with `--upload` what it had copied, which you can delete.
+- With more than 8 MiB to read, `publish` first tries a write. It then waits up to five minutes for a store or a source that fails, and says so.
+- In a directory, new entries and uploads get your umask, or [are as private as the files](../docs/concepts/security.md#manifests), and agents must be able to read them. An entry that `publish` or `tag` replaces keeps the readers that it had.
+  An ACL names those whom its owner and group leave out. If they cannot be kept, the command exits with 77, and the old entry stays.
+  Where there are no POSIX ACLs, the old group stays instead of yours, with a warning.
+- A mount must be able to rename a file, and must keep what it has synced. rclone's can lose a tag with `--vfs-write-back=0s`.
+
+**Unfinished checkpoints**
+
+| refused | only a warning |
+| --- | --- |
+| An index, such as `model.safetensors.index.json`, names a shard that is missing, or a tensor that its shards lack. | None of its shards is there, but other weights are, or you left the shards out. Or it is not JSON. |
+| A numbered shard or a GGUF split is missing. | An index shows that those shards are not used. |
+| A weights file is empty, or a safetensors, GGUF, ONNX, HDF5, MessagePack, pickle, zip-based (PyTorch, NumPy, Keras) or index file is cut short. | |
+| A file is a Git LFS pointer, or a weights file is a server's error page. | |
+| A shard is not in its format, or is too long, while another of its set is sound. | The same in a file with no sound sibling. |
+| A downloader has left a file such as `NAME.incomplete` or `NAME.part`, or `NAME.aria2`. | `NAME` is there too, and the downloader is not aria2. |
+| | The same weights seem to be there in several formats. |
+
+The table is the whole check: it does not parse other formats, such as joblib's, or follow an ONNX model's references to external data.
+A pickle is measured, and never run. Like a MessagePack file, it can take one read for each large tensor.
+
+**Tags**
+
+`tag` applies the same check, and first makes sure that each file is still in one of the version's places. It hashes each file's last chunk, and all of a file whose time or ETag is not what `publish` last recorded.
+Releases before 0.4.0 recorded none, so their versions are read whole until they are published again. It exits with 65 if a file is gone, shorter or changed. If its login may not read the manifest or a file, it exits with 77, since a bucket may answer so for what it lacks. An archived file fails `tag` too. `--allow-incomplete` skips all of this,
+as for a version that only the nodes still hold.
