@@ -25,3 +25,15 @@ A declared pin was an order, which a loop polled for once a second, apart from s
 ## Many files
 
 A rollout that replaces another first confirms each file, and had 90 s for all. 20,000 files at 200 ms take 125 s. It now has 60 s for each next file, and tells its client every 90 s that it still runs. More requests at once would only have moved the limit.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Keeping models warm**
+
+- The file is the whole list, and `models = []` ends every declaration. What was staged stays as cache. If any model is wrong or unpublished, nothing changes.
+- Every 10 s, about three agents of each domain read each tag. The fleet follows the latest move that any has seen, so all nodes stage the same version. Only moves by this release's `tag` count.
+- `apply` fails on a node whose store lacks that move. After restoring a store, first apply a file without the tag.
+- With `pin = true`, a node has staged a version only once it has pinned it, and refuses to `unpin` it. The pin moves with its tag. One made with `chainload pin` outlasts the declaration. In a fleet, it needs `--secret-file`.
+- A version that was displaced comes back once that evicts nothing. Where not all fit, those higher in the file win, even over a declared pin.

@@ -38,3 +38,24 @@ Those are the six loads of the other page, where only the last two after the cha
 
 **`evict` exited with 0 after reaching 2,053 nodes.** etcd had been starved of CPU and had let leases run out, and the rest had yet to register again. Now a command fails if
 the asked agent is not listed itself, or lost its own lease within 30 s. That cannot notice a fault that spared the asker, so the count of nodes is still worth a look.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Seeing and withdrawing versions**
+
+- With targets, `pin`, `unpin` and `evict` write an order in [the fleet's record](../docs/concepts/registry.md#the-record). Each node carries it out once, as soon as it can, also one that joins later.
+  A later order, `prefetch` or local `pin` or `unpin` overrides it, and so does a later load for an eviction that had yet to reach its node. A `pin` of a version that no target has is not recorded.
+- A command exits with 0 once it is recorded and every registered target has obeyed. It names those that [have lately left](../docs/concepts/registry.md#who-is-the-fleet), and claims nothing of them.
+  Otherwise the code is 76 if copies were leased, pinned or loading, 66 if there was nothing to pin, 74 if a node's `pin` or `unpin` is unconfirmed, and 1 if the registry or a node failed, a name matched no running node, or the list of nodes is in doubt.
+- `ls` and `status` print what they have, and then exit with 1 for the same causes (`silent` and `registry_error` in JSON). An absent agent is only named.
+  Plain `ls`, and either with `--nodes` and only this node's name, need no etcd. `status --watch` only warns.
+- `CHAINLOAD_DOMAINS`, `CHAINLOAD_NODES` and `CHAINLOAD_SELECT` count as the flags. `--fleet` refuses to go with any of them.
+- `ls --json` names the nodes behind every count.
+
+**Scripts**
+
+`CHAINLOAD_JSON` sets that flag only for listings, `doctor` and `gc`.
+
+`pin`, `unpin`, `evict`, `ls`, `doctor` and `tag` take `NAME:TAG` for a version, as `run` and `prefetch` do. They look it up once, so a pin does not move with its tag, unless it is [declared](../docs/guides/operating.md#keeping-models-warm).

@@ -57,3 +57,27 @@ The cipher is C that chooses its instructions at run time, and its build passes 
 and on ARM64 as Cortex-A53 and Neoverse N1. The first five held for the static binary too. QEMU's ARM processors all have AES, so one without it has not been tried.
 
 No ARM64 library for Rust 1.95 could be had on that machine. That build used conda-forge's Rust 1.94, with the features turned on that 1.95 made stable, so the script ran in two halves.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Operating Chainload**
+
+It raises its own limit on open files to the hard limit.
+
+**Will this node be fast?**
+
+| check | what it looks for |
+| --- | --- |
+| memory tiers, huge pages | tmpfs, with room for the caps, `huge=within_size`, and no swap |
+| memory, CPU limit | a cgroup and a machine that can hold the tiers; no quota that would throttle a load |
+| cpu | what the agent's cores can relay, from timing their hashing and coding for 0.2 s; see [Sizing](../docs/sizing.md) |
+| link, disk tier | the link's speed against the disk's, which it times with up to 256 MiB; give `--link-speed` if the link does not tell |
+| storage | that it answers; given a version, it reads and verifies up to 256 MiB of it |
+| etcd, peers, secret | that etcd answers, has room, and lists this agent and no two at one address; that up to 32 peers let this agent in, and that no change of secret is unfinished |
+| private files, state | only if they are wrong: a secret or key that readers can read; peers that a reboot would make it forget |
+| load | that the version fits, and its missing bytes over the tightest of cores, link, disk and storage |
+
+The estimate assumes that nothing else is loading, and that storage can give every reader what it gave this one. It
+counts what coding saves on its sample, and leaves out what small pages cost and what cores an engine will take.

@@ -107,3 +107,13 @@ Floods of `status`, of tags, of short digests and of 14,000 leases each cost tha
 ## What is left
 - A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.
 - A running reader sees what root writes into its files, until the next load mends them.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Who may do what**
+
+Run servers as another user than the agent, and not as root: they can then read cached files but not alter them.
+Only those who may write to the socket can read them. The agent sees a client's primary group, and those that the agent's own group database lists
+for its user, so in a container make the admin group the primary one.

@@ -57,3 +57,13 @@ servers' p99 is what it was before.
   ends at full speed.
 - With 4 MiB chunks on these slow links, an overlap lasts a third of a second or more. The p99 fell only from 98 to 44 ms,
   though the median fell from 8.6 to 0.2. At 100 Gb/s such a chunk takes 0.3 ms, but we have not measured that.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**What it costs a running server**
+
+On a node where any model is leased, a rollout uses half of the link's measured rate each way, so that the server's own requests meet no queue. There is nothing to set.
+To measure that rate, it runs unpaced for 2 s at first, and again each time that it has moved 16 times what it measured.
+Other nodes use their whole link. So does every node that feeds a `run` of that version, up to 255 hops away, until about half a minute after that `run` has gone.

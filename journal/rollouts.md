@@ -83,3 +83,40 @@ does not replace a rival that started while it waited its turn. The others were 
 makes false on purpose. Its successor says that each fits beside the room that newer ones hold, and "it would fit" says that one yields only if it does not.
 That is as strict as the rule allows: the only case left open is a newer copy whose manifest has not come, whose size the plan cannot know.
 That loads never hold more than the cap is now assumed of the model's cache, and not asserted of the plan. The model still has no accelerator tier.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Rolling out a new version**
+
+A name or selector that matches no node makes it exit with 1, with `--detach` too. The rollout still waits for any that joins.
+
+`prefetch` exits with 0 only when every running target has the version, or [the share that you ask for](../docs/guides/large-fleets.md#when-most-nodes-are-enough). It counts only copies that are there now; deleted files are noticed within about 5 s.
+It names the absent ones, which stage it when they return. If a registered target does not answer, or one cannot hear etcd, `prefetch` waits a minute, names it, and exits with 1. While etcd itself is in trouble, it keeps waiting and says why.
+
+Newer rollouts may evict what is staged. In memory, so may a reader that has no other room. An agent stages a rollout once, so run `prefetch` again. [Declare](../docs/guides/operating.md#keeping-models-warm) or pin a version that must stay.
+
+If a tier fails or storage denies access, `prefetch` fails, and the agent tries again after 15 s, and then after pauses that double up to 30 minutes. A retry waits while it might evict an older rollout,
+and `evict` calls it off. A version that is spoilt, unpublished or too large is not tried again until the agent restarts.
+
+**How long a rollout lasts**
+
+A rollout is kept in the registry, so it goes on after Ctrl-C or `--timeout`. If `prefetch` is stopped before it has begun to record one, as while storage is failing,
+none starts; `status` tells which happened. An agent with no registry keeps its rollouts until it stops.
+
+A new rollout permanently replaces one with the same model name, tier and targets, whatever its [`--only`](../docs/guides/parts.md), so last night's needs no cancelling. Repeating a rollout does not fail a `prefetch` that waits for it.
+The new one is refused if storage does not confirm that its version is published and has every file, if that check stalls for 60 s, if a file is cut short (except over plain HTTP), or if no target's tier is large enough.
+
+If its files prove spoilt only later, `prefetch` exits with 65, and prints the command that stages the previous version again. `status --json` has that version as `previous`.
+A node with room for only one version may have evicted it by then, unless it was leased or pinned.
+
+**When there is not room for everything**
+
+A node stages its newest rollout first, and then as many older ones as fit. It never evicts a newer one for an older one. A rollout that does not fit fails on that node,
+and names the newer one in its way. It is staged after all if that one ends, fails or is evicted. A rollout that waits for a lease blocks no other.
+One that storage has stalled keeps its room, so cancel it to let an older one in.
+
+Readers come first. A rollout pauses on a node while a reader there loads another version, unless that load has been stalled for 20 s. It never evicts a leased or pinned one.
+The chunks that it has already asked for still arrive, unless a reader has needed their room for 3 s. If readers keep evicting it, it [rests between tries](../docs/concepts/tiers.md#waiting-for-space).
+If memory cannot hold both versions, it says so, and waits until the leases end or its lifetime does. Stage to `--tier disk` instead.

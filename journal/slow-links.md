@@ -105,3 +105,66 @@ made a slow rack of holders worse (simulated: 1.5 floors to 5.9), and was droppe
   roll call is over was not, and nor was a fleet planner that ignores being deserted, which still ends by its timer.
 - A fast node in a mixed fleet does not reach its own floor. Its domain is a ring until the verdicts are in, and that
   first second or two is never made up.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Why is a load slow?**
+
+Lists start with the worst, and stop at twelve rows. `--domains` and `--nodes` narrow it, and list each node with
+who feeds it, which shows the chains; a fleet of up to 32 nodes is always listed so. Bytes by source count from each agent's start,
+and ON WIRE is what those from peers and storage took on the network: less, where [weights travelled coded](../docs/concepts/coding.md).
+
+| you see | it means |
+| --- | --- |
+| `waiting for storage, which --max-storage-rate holds back` | that cap is the limit |
+| `waiting for storage to answer` | one of its reads has been under way for over 3 s |
+| `waiting for storage, which is failing` | its reads of storage fail and are being tried again; its log has the cause |
+| `waiting for other nodes, because storage fails this one` | its own storage is [denied, empty or wrong](../docs/reference/stores.md#when-storage-fails-one-node), so it needs its peers |
+| `waiting for its planner to name a source` | it has no upstream and no leave to read storage, as for a moment after a planner has changed |
+
+`--storage-readers` (32) is how many nodes in the fleet read storage at once. While hundreds of loads are starting,
+permits move between domains, and up to twice as many can overlap for one round of reads.
+Versions that load together have one reader each, and the rest go to those that the most nodes are waiting for. Versions with few chunks left, such as adapters, count for at most a quarter of the readers.
+Half of `--max-storage-rate` is shared equally among them, and half by their readers.
+With `--cross-domain false`, the domains that are reading first divide that rate equally.
+
+**What the chains make of a node**
+
+A node that has fetched around its usual upstream for most of a second logs `bypassing an upstream`. The reason is `slow`,
+`silent`, `unreachable`, `stalled` or `corrupt`, and `status` shows it after `bypassed:`.
+
+A planner logs `judged a follower` when its verdict on a node changes, and `status` shows that after `judged:`.
+With `scope` set to `fleet`, the verdict is on the whole domain for which that node plans. Verdicts lift by themselves.
+A link is bypassed or judged slow only once it has cost the load a quarter of a second, plus a hundredth of the time left. So a healthy fleet logs next to none.
+A node whose peers are over 180 ms away is not judged by its speed, which shows only the distance. It can still be [wrongly judged](../README.md#known-issues) `all but stopped`.
+
+| verdict | what the planner saw | what follows |
+| --- | --- | --- |
+| `healthy` | An earlier verdict no longer holds. | |
+| `at half speed` | It has work waiting, and loads at under 70% of the fastest loader's rate. | Faster nodes carry its share of the traffic between domains. |
+| `slow` | It loads at under 35% of that rate, or it is a holder that sends under 70% of what the loaders could take, or it answers a second late. | It only relays what it can. A domain that has never read its chunks may read them from storage. |
+| `all but stopped` | Its link has fallen to about a twentieth of what it once carried, and that keeps a loader waiting. | This is a failure: any domain may read its chunks again. |
+| `unreachable or corrupt` | Two nodes get nothing good from it. | It is fed, and feeds nobody for 20 s. |
+| `silent` | Its connection has closed, or its report is about half a second late. | It is left out of the plan. After a second, other domains take over its reads. |
+| `written off` | Its kernel shows that its agent is dead or stopped, or it has been silent for 5 s. | This is a failure: its chunks are no longer counted on, and its own domain may read them again. |
+
+Three warnings deserve a look:
+
+- `this domain has read chunks from storage again` follows a failure, or sometimes the eviction of every copy.
+  The line `this domain may read chunks from storage again` comes first, and its `proof` names the cause.
+- `the planner's peers cannot be reached; going on without it` usually means a partial partition.
+- `nothing has come for a long while; reading storage without a grant` means that every other way out has failed, or that a rack mate's link has collapsed.
+
+**Metrics, health and logs**
+
+| watch | because |
+| --- | --- |
+| `longest_wait_seconds` | It is the wait for the whole version, also after an early start. A value is kept for five minutes. |
+| `loads_total` | Its `outcome` is `served`, `refused` or `withdrawn`. An early load that fails later counts as refused too, and so does a reader whose tag is not found. |
+| `received_bytes_total` | Its `source` is `domain`, `fleet` or `storage`. A fleet should take about one copy from storage. |
+| `wire_received_bytes_total`, `wire_sent_bytes_total` | If weights do not shrink, the agents are short of CPU, or the links are faster than they are. |
+
+The node that judges counts [bypasses and verdicts](../docs/guides/operating.md#what-the-chains-make-of-a-node), and a domain's planner counts its rereads of storage.
+For steals, elections and secessions, `reason` is the planner's scope: `domain` or `fleet`. Steals with the reason `hedge` count [late reads that were offered to a second domain](../docs/reference/stores.md#when-storage-is-slow-to-answer).

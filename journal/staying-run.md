@@ -47,3 +47,14 @@ closes its descriptors, and outlives its parent's lease. A program that embeds P
   A command that stops only itself still leaves `run` awake, so the shell needs a second Ctrl-Z. To follow it would leave `run` stopped for good after a SIGCONT to the command alone.
 - **Broke.** A program that embeds Python had no keeper. It now uses the interpreter that was installed with its library.
 - The test that counts `run`'s threads now waits for the one that asked the gate to end.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
+
+**Starting a server**
+
+Signal either `run` or its group, and not both processes. SIGSTOP cannot be passed on, so send that to the group.
+Two idle processes see to all this: `signal-witness`, and `lease-keeper`, which is the command's parent. `run` drops the command's words from its own command line,
+so `pkill -f` finds only the command. The model [stays in memory](../docs/concepts/tiers.md#leases-and-pins) until the command, and all that it started, has ended.
+`{}` is replaced wherever it appears, as in `{}/model.gguf`; write `{{}}` where you mean the braces. A JSON argument that this would break is refused.
