@@ -150,3 +150,27 @@ A pod that only holds the reservation would close the gap of a restart, but the 
 The first run of the new tests failed three times, by their own faults: they left the trial's etcd out of a full node's sum, and gave a bare pod the example's anti-affinity.
 In that run, with a load of about 100, servers under `run --early` served after 16.3, 16.0 and 16.6 s, and those on a volume after 15.6, 15.7 and 15.7 s.
 All 22 tests then passed on the static binary that we ship, with 16.7, 16.4 and 16.5 s against 15.5, 15.5 and 15.7 s.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/start/deploying.md) leaves out.
+
+**A model as a volume**
+
+- **`model` is an exact version,** so that the pods of a replica agree. A pod that serves alone may add `wholeReplica: "true"`, and then give `NAME:TAG`, or a published
+  `hf://` or `oci://` name. It resolves that once, and keeps the version even through a reboot.
+- **`only` mounts [a part](../docs/guides/parts.md) of an exact version.** It takes patterns, joined by commas. Before Linux 6.9, its pod starts only once the part is whole.
+- **Pods of `volumes.namespaces` may name any model.** For any other namespace, an administrator makes a claim on one model.
+- **A pod should call its claim `readOnly`.** KServe's `pvc://` does not. Such a pod starts only once the version is whole and immutable, which takes the gate and Linux 6.0, and cannot have a part.
+- **The engine boots while the weights arrive,** as under `run --early`. Opening a late file waits, so give the startup probe time for the load.
+- **The volume is the lease.** The version stays until the pod has gone, and `chainload ls` names the pod. It keeps its room through failures and reboots. A pod that still waits for some of its volumes may have to give the others back to an older one.
+- **If the load fails or a file is spoilt, the containers that mount it are killed.** They show `CreateContainerError` while the load is retried, and
+  start again once the version is whole. `kubectl describe pod` gives the cause, and also the exact version and any long wait.
+  So are those in a gate that dies, before any of their calls fails, even if all our pods are down. An idle process, `volume-guard`, sees to that. It runs in the cgroup of each pod, and watches for spoilt files too, and the plug-in stands in for one that is killed.
+- **Nodes are labelled with what they hold:** `version.chainload/9f2c41d07a3b` and `model.chainload/llama` are `memory` or `disk`, for a node's
+  32 largest versions that it has whole, under each of their names. This takes Kubernetes 1.30. A `/` in a model's name becomes `_`. Have pods prefer these labels, and never require them.
+- **`HostToContainer` matters only before Linux 6.9,** where it saves a second copy of the weights. A container that starts early with another volume
+  mounted inside the model's folder stays in the gate.
+
+If a tier holds only one version, a node's old pods must go before a new one can load there. So set `maxSurge: 0` and keep replicas on separate nodes, as the example does,
+or use `Recreate`. Otherwise the old pods go on serving, and the new one waits, with an event that says why. From Kubernetes 1.30 on, `kubectl` warns of such a Deployment.

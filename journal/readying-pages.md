@@ -88,3 +88,20 @@ The external judge compares a load with an unverified copy over loopback, in tur
 So the limit was met only for the swap on the quiet machine. Two hops were not run to the end there, and we had no quiet machine with a
 zeroing kernel. In the last row our agents kept only seven to ten cores busy. The next suspect is the address space's lock, held by a stream that
 has lost its core, but that was not profiled.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/start/deploying.md) leaves out.
+
+**Huge pages**
+
+Faulting in fresh 4 KiB pages is a large part of a load's CPU. Mount the tier with `huge=within_size`, as the
+mount unit does: large files get 2 MiB pages, and small ones waste nothing. These are transparent huge pages, so
+nothing is reserved at boot; hugetlbfs is not supported.
+
+`ShmemHugePages` in `/proc/meminfo` shows whether it works. It does not if
+`/sys/kernel/mm/transparent_hugepage/shmem_enabled` says `deny`, or if memory is too fragmented.
+
+On a mount without the option, the agent asks the kernel for huge pages itself (`MADV_COLLAPSE`; Linux 6.1 or later, and chunks that span
+whole ones, as the default 4 MiB do). A load then takes about one and a half times as long as with the option, where 4 KiB pages take
+four times as long ([the measurements](readying-pages.md#making-small-pages-huge)).
