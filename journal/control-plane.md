@@ -224,3 +224,38 @@ They had few chunks for so deep a fleet, and we did not look further. Not built:
 That would spare most of the 0.9 s here, and nothing on a real link, but a domain whose seat is vacant would go unseen.
 
 [Commands](fleet-commands.md#on-2400-agents) take longer, since they make a connection to every node.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
+
+**etcd**
+
+For `https://` URLs there are `--etcd-ca`, `--etcd-cert` and `--etcd-key`, which are read again for each new connection. A user
+(`--etcd-user`, `--etcd-password-file`) needs to read and write the prefix `/chainload/` and nothing else. One etcd
+serves one fleet, so two releases of the chart that share it are one fleet. Node names should be distinct within a domain. Two agents with one name both work, but log an error, and `doctor` warns.
+Two that advertise one address cannot both be reached: fleet commands and `doctor` then fail, and name them.
+
+```text
+/chainload/members/DOMAIN/NODE    ADDRESS                under a 10 s lease, renewed every 3 s
+/chainload/seats/DOMAIN           ADDRESS NODE           held by the domain's senior member
+/chainload/council/NUMBER         ADDRESS DOMAIN/NODE    twenty of the seats, which stand for fleet planner
+/chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    twenty of a site's seats, which stand next
+/chainload/recent/DOMAIN/NODE     LABELS                 under a 10 minute lease, renewed every minute
+/chainload/uses/DIGEST            SECONDS                when the version was last used, for gc, by 16 digits of its digest; uses/since dates the list
+/chainload/record                 SEALS JSON             what the fleet should hold
+```
+
+After NODE may come a tab, and something that tells two agents of one name apart.
+
+The agent with the oldest key is the most senior, and the most senior agent that answers is the planner. An agent that
+crashes and is back within its lease keeps its place.
+
+Each domain's senior agent holds its *seat*, a key that tells other domains whom to call. If every agent watched every seat,
+etcd's work would grow with the square of the fleet. So up to twenty seats form a *council*, the candidates for planner of the
+fleet, and only they need the full list. Every other agent watches just its own domain, the council and the record. The
+council's first member keeps it a mix of old and young agents, so that restarting the oldest does not empty it.
+
+A domain's name is a path, and its slashes appear as `%2F` in keys. An agent in `zone-a/pod-2/rack-17` also watches the
+councils of `zone-a` and of `zone-a/pod-2`, whose members watch the seats of that site. So when a site is cut off from
+the rest and from etcd, its domains still choose one planner, and read one copy from storage between them.

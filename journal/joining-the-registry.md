@@ -54,3 +54,22 @@ It halves the agents' work where it was worst, and does nothing for the wait at 
 
 There are no HTTP/2 pings. Lease renewals are answered anyway, so one that is 4 s late ends the connection. Renewals
 are 3 s apart, which leaves 3 s of the 10 s lease to reach another member and keep our seniority.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
+
+**etcd**
+
+| when | an agent |
+| --- | --- |
+| an etcd member dies or goes silent | moves to another; silence is noticed within 7 s, or up to 19 s while etcd has been answering late |
+| etcd's name has a dead address, or is slow to look up | races its addresses, and uses the last that it had |
+| an etcd member's disk hangs | notices within 17 s, and moves to a member that answers; if none does, it keeps its lease, with `registry_connected` at 0 |
+| etcd is full | keeps its place if it has one, but cannot join or change the record; fleet commands, `status` and `doctor` name the alarm |
+| etcd wants a login | logs in once, keeps the token while it works, waits up to 4 minutes for etcd to answer promptly before it adds a login, and up to 10 minutes for a slow one; after a failed one it rests, for 2 s at first and 4 minutes at most |
+| etcd has no leader | holds a change of the record for 30 s or a little more, and then fails it; `status` waits 5 s |
+| etcd is down | keeps the peers it knew, and tries again at least every 2 s |
+| it starts while etcd is down | uses the peers remembered in `--state-dir`, after at most 1 s. By default that is under `--disk-dir` if that tier is on, or else beside the socket. For a socket under `/run` it is in `/var/lib/chainload/state` or `~/.local/state/chainload/state`. An agent warns if the folder will not last |
+| it also remembers nobody | serves what it has cached at once, and waits up to 30 s for etcd before it loads anything else alone, since each such agent reads a copy from storage |
+| etcd was emptied, or the lease ran out | registers again, and keeps absent peers at the end of its lists for 30 s; agents [put back](../docs/concepts/registry.md#when-the-registry-loses-data) the record |

@@ -26,3 +26,29 @@ One node that an autoscaler had removed made `prefetch` wait 60 s and fail. Five
 - **A moved tag has its own key.** If an agent rewrote the declaration, one that had yet to hear of a later `apply` could undo it.
 - **A shared directory goes by renewals between machines, and by locks within one.** Many cluster file systems are mounted with local locks, where every other machine would look dead. No real one has been tried.
 - **An agent also goes by its driver's last report.** We first repaired only when a report changed. A restore within 50 ms of a write then left the report as it was, and the write was never put back: 22 runs of 48 on a busy machine.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
+
+**A shared directory**
+
+Give every agent the same `--registry-dir` and `--secret-file`, and its own `--listen` address. The file system needs hard links and `flock`, though locks need not reach other machines.
+On its own machine, a member is dropped the moment its process ends. Other machines drop it 15 s after its last renewal, by the file system's clock.
+Agents that see another machine poll every 2 s, and each reads a file for every member of its domain. That suits hundreds of nodes, not thousands.
+
+**Who is the fleet?**
+
+The answer comes with a doubt if etcd does not answer, has raised an alarm or does not list its alarms, has lost the asked agent or gone back to a backup within 30 s, or lists two agents at one address.
+Then listings print what they have and exit with 1, `pin`, `unpin` and `evict` fail, and `prefetch` waits.
+
+**The record**
+
+- Every change has a number: the date in milliseconds, or else one above the last. Changes take turns, so none is lost. If the registry's answer is lost, the command checks, or exits with 74.
+- Each agent merges what it reads into its own copy in `--state-dir`. Under each key the higher number wins, and what has ended keeps its number.
+- It is sealed with the cluster secret, so whoever can only write to the registry commands nobody. An agent with another secret has a record of its own beside it.
+  Agents with no secret follow its rollouts, but carry out an order only while its command is running, so an absent node fails that command.
+- A node takes orders only from its own registry. So an agent of another fleet, or of a copy of this registry, commands nobody, even with the same secret.
+- A local `pin`, `unpin` or load is later than every order that the node had heard of, and than every one with an earlier date. So keep clocks in step: a node whose clock is ahead can miss an order that is given while it is absent, or soon after it was pinned without the registry.
+- A rollout's `--lifetime` is counted down by the running agents, so no clock need be right. Time in which none runs does not count, and each restart of all of them can add ten minutes.
+- It may take 1 MB, which is about 20,000 named nodes. One command takes 64 KiB of names, so name domains where you can.

@@ -44,3 +44,27 @@ The cost of the second: without a `nodeSelector`, one small system node makes ev
 
 - The pulse at first held only the count. The server drops a write that changes nothing, so every watch seemed silent, sessions began again, and nobody ever expired.
 - `kube` repeats a request after 429, 503 and 504 by default. A repeated write can conflict with itself, which the record would take for "surely not written". That is off.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
+
+**The Kubernetes API**
+
+| object | holds |
+| --- | --- |
+| ConfigMap `FLEET-agent-HASH` | A member. The oldest is the most senior, and is relabelled once as its domain's seat. |
+| Lease `FLEET-agent-HASH` | Its heartbeat and labels. It stays for ten minutes after the member, or longer if the sweeper changes. |
+| ConfigMap `FLEET-pulse` | The fleet's size. Whoever writes it, every 3 s, is the *sweeper*, and deletes the members whose heartbeats are 10 s late. |
+| ConfigMap `FLEET-record` | [The record](../docs/concepts/registry.md#the-record). |
+| ConfigMaps `FLEET-uses-DIGIT` | When each version was last used, for `gc`. They hold about 200,000 versions. |
+
+Each agent has one watch, on its own domain, every seat, the pulse and the record. Nobody watches heartbeats. They come every 3 s up to 42 agents, and every 15 s from 197 on.
+So 200 idle agents make about 16 requests a second between them, and each further one adds less than a kubelet does.
+
+| when | then |
+| --- | --- |
+| an agent dies | It leaves within about 20 s in a small fleet, and 30 s in a large one. If it was the sweeper, that takes 12 s more. No clock need be right. |
+| the API server is down or silent | Agents notice within 20 s, keep their peers, and try again at least every 4 s. That time counts against no member. |
+| an agent starts meanwhile | It uses the peers that it remembers, as with etcd. |
+| the objects are deleted, or the cluster is restored | Agents register again, and [put back](../docs/concepts/registry.md#when-the-registry-loses-data) the record. |

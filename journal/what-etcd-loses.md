@@ -36,3 +36,29 @@ So two lists are joined rollout by rollout, and the date decides only between tw
 - Agents add the rollouts of earlier builds to the log. The first draft also took an unlogged rollout that vanished for ended. The property test refuted that in 39 cases:
   a repair is cut short before it writes the log, and etcd is lost again. Such a rollout is now only forgotten.
 - The second draft listed all rollouts before a cancellation, and so failed while etcd compacted. It now reads only the log.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
+
+**When the registry loses data**
+
+Within seconds of reaching a registry that is empty or old, each agent puts back what it knows, and keeps what was changed there meanwhile. So emptying the registry ends nothing: use `prefetch --cancel`.
+Every node that obeyed a command has it in its copy, as has the agent that was asked. Until one of those is back, a node that was absent for the command, or is new, follows the backup.
+
+If none of its `--etcd` URLs stays, an agent brings its copy only to a backup that was taken while it had its former URLs. It never brings a drill's changes to the original.
+Likewise with none of its former secrets, it brings its copy only to the fleet that it came from.
+
+**Backups**
+
+| | back up | restore |
+| --- | --- | --- |
+| etcd | `etcdctl snapshot save FILE` | Stop etcd, run `etcdctl snapshot restore FILE` with its member's flags, and start it. Or start it empty, at the same URLs. |
+| A node's `--disk-dir` | `cp -a` or `tar`, best with `--sparse`, at any time | Stop the agent, put the folder back, and start it. |
+
+Do not replace a node's state folder with a backup unless it is lost, since [its list of pins](../docs/concepts/tiers.md#the-list-of-pins) is how a restored node knows of later commands.
+A restored node drops the copies that were evicted since, keeps its later pins, and reads each copy through before that counts as staged.
+
+**Rollouts**
+
+The first agent of this release takes over the rollouts of 0.3.0 and earlier, and each later one adds what it remembers. They last for the time that they had left, and those that had ended stay so.
