@@ -109,3 +109,76 @@ That review left four ways to a wrong answer with 200. The first three are plain
 | `/invocations` answered as the base | It overwrites `model` with a header, even an absent one. `VLLM_SKIP_MODEL_NAME_VALIDATION` had the same effect on any endpoint. | The middleware notes what the client named, and `add_request`, where every endpoint ends, refuses any other adapter. |
 | An adapter for another model of the same shape | Nothing read `base_model_name_or_path`. | It must hold our digest, or be one of our names. Asking for a digest alone would refuse nearly every adapter there is. |
 | gRPC from a `--config` file | We looked at the words of the command. | We look at the parsed flags. And `add_request` refuses whatever the middleware has not seen, so a new front end fails instead of mixing versions. |
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/following.md) leaves out.
+
+**Following a tag**
+
+Following is accepted only for [the engines on which a swap is proven](../docs/guides/engines.md#swapping-versions-in-a-live-engine), which today **excludes every GPU**.
+It also needs `--served-model-name` and a single API server, and rules out gRPC, the Rust front end and stored responses. Any other server
+exits before it has answered anything, and its log gives the cause. Under either flag, the engine also refuses any request that has gone around the middleware.
+It zeroes each block of the KV cache that changes hands, so one request's NaN reaches no other. If a worker dies, the server exits with 1, or with 65 if a file on its node was spoilt.
+
+The server reads its tag every 5 s (`--poll-interval`), which costs the store two small requests. When the tag has moved:
+
+1. The new version is loaded and leased while the old one serves. A node needs room for both, and never for a third. This load uses the whole link, so `chainload prefetch` it first if that matters.
+
+**Moving a few servers first**
+
+Start a few servers on `llama:canary` and the rest on `llama:prod`. Move `canary`, and then `prod`. To roll back, tag the version that `chainload status` shows under `BEFORE`:
+
+```text
+FOLLOWING     SERVING             BEFORE              SERVERS  ON                          STATE
+llama:canary  llama@77be0c1f55d2  llama@9f2c41d07a3b  2        node-1, node-2              current
+llama:prod    llama@9f2c41d07a3b  -                   38       node-3, node-4 and 36 more  current
+```
+
+In `status --json`, each node has these as `servers`. A server that does not follow a tag appears only as a lease, in `ls`.
+
+**A replica on several nodes**
+
+With `--nnodes`, start every node with `--follow`. Only the first node reads the tag, and the swap waits until all have the version.
+If the tag moved between their starts, the others take the first node's version before anything is answered. Separate replicas swap at separate moments.
+
+**When a swap cannot happen**
+
+| cause | what the server does |
+| --- | --- |
+| Followers on one node hold different old versions, and so leave no room for the new one. | They first meet on one of those, and so a server may briefly serve a version that its tag named earlier. |
+| A request still runs after `--drain-timeout`, which is 30 s. | It lets the held requests through, and tries again after four times as long. It never cuts a request short, so a server that is never without such a request never swaps. Set the timeout above your longest one. A client that stops sending or reading does not count. |
+| Loading the weights into the engine fails, or takes ten minutes. | It answers 503 and exits with 1. Its restart takes the version that the tag has then. |
+
+**Measured**
+
+`scripts/test-engines -n 3 -k ten_swaps` makes ten swaps and rollbacks under four busy clients, in a tier that holds two versions, and kills the agent during one.
+It compares every answer's log-probabilities with those of a fresh start. On four threads of a crowded CPU, no answer failed or differed.
+Requests were held for 0.1 to 0.5 s with models of 3 MB, and for 0.9 to 2.6 s with SmolLM2-135M in FP32, at a load average of 20 to 40 on 32 cores.
+At 90 to 200, the longest pause was 3.7 s. A pause is the longest running request, plus the time that the engine takes to copy the weights, which was 0.6 to 1.0 s for SmolLM2 at the lower load.
+
+**Adapters**
+
+A client can load only a version that was published under a name that matches `--adapters`, and that has an `adapter_config.json`. The flag may be repeated, and `*` also matches `/`.
+
+| status | cause |
+| --- | --- |
+| 400 | vLLM would not apply all of the adapter: its rank is too high, or a layer has other sizes, holds NaN, or is one for which the server takes no adapter (see vLLM's `--lora-target-modules`). Or it would not act as its merge (below), or it brings its own embedding, or was made for another model, or the request names two adapters. |
+
+An adapter must act as it would if it were merged into the checkpoint. For these layers it would not, so merge it or train it without them:
+
+| layer | example |
+| --- | --- |
+| A kernel reads its weight directly. | `kv_b_proj`, `conv1d` |
+| vLLM reorders or changes its matrix as it loads. | Llama 4's `q_proj` and `k_proj` |
+| It is an embedding that scales its rows. | Gemma's, with `--model-impl transformers` |
+
+A loader that skips the model's own loading code, such as `sharded_state` or `ipc_cache`, does not show what becomes of a matrix. There every adapter gets 400, unless `CHAINLOAD_ALLOW_UNCHECKED=1` is set.
+
+Many models have the same shapes, so an adapter must say which one it is for. The `base_model_name_or_path` in its `adapter_config.json` must hold the served version's whole digest,
+or else be its `NAME` or one of its `--served-model-name`. For an adapter that was trained on `meta-llama/Llama-3.1-8B`, give `--served-model-name llama meta-llama/Llama-3.1-8B`.
+Case does not matter. A folder of the hub's cache counts as its repository, and any other absolute or `./` path goes by its last part, so `/data/Llama-3.1-8B` fits too.
+Only a digest tells two versions of one name apart.
+
+Every endpoint answers with the adapter that was named, or refuses. `/invocations` takes it from `model`, or from the header `X-Amzn-SageMaker-Adapter-Identifier`.
+On a CPU, vLLM 0.32 applies an adapter to requests for the base model that share its batch, and on any device it scores a prompt with another request's output layer. `--adapters` mends both, but `--lora-modules` alone does not.
