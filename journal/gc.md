@@ -75,3 +75,47 @@ Rare cases and exact figures that [the manual](../docs/reference/stores.md) leav
 .chainload/versions/NAME@DIGEST.KIND-* a confirmation: when the version was published or restored
 .chainload/versions/NAME@DIGEST.MARK-* gc has closed or freed the version
 ```
+
+**Removing old versions**
+
+- one of the three newest of its name, by when it was first published or by when it was last. So to publish an old step again, as when you archive it, keeps that step and displaces no later one.
+- loaded, prefetched or pinned within the grace. Agents keep each version's last use in their state folders. If one ends with a use that it has not written, every version stays for one more grace.
+
+Agents also copy their uses to the registry, within three seconds, and renew those of leases and pins every ten minutes. What the registry has missed is copied once it answers, even after a restart. So what a node last reported stays for a whole grace, though the node has vanished or been wiped.
+A registry that is new or emptied frees nothing for one grace, counted from the first `gc` that asks it. So does one that was restored from a backup, once an agent misses its last copy.
+
+1. It **retires** the rest. A retired version still loads. `versions` marks it, and `run` and `prefetch` warn if the fleet has just read it from storage. A load from caches alone, or by a difference, gives no warning.
+2. A run seven days later, or after `--grace`, **frees** a retired version that is still not needed. It is then no longer published, and its pack and differences are deleted. Its record and manifest stay, about 8 kB for each GB of the model. Nodes that hold it still serve it.
+
+`publish` notes both the URL that it was given and that of the exact commit or digest, and `gc --dry-run` names all that keep a version.
+
+**In doubt**
+
+| doubt | `gc` exits with an error, and | remedy |
+| --- | --- | --- |
+| etcd is down. Or a registered agent is silent, or cannot vouch for its pins or tiers. With a `--grace` under 30 minutes, so is one that has left within ten. | only keeps and restores | Mend it, or stop its agent. In a large fleet, give `--at-least 99%`. |
+| The agent has no registry, so other servers may use the store unseen. | only keeps and restores | Give the agents a registry. If this is the only server, give `--single-agent`: its own record of uses is then the only one. |
+| A listing fails, a tag or a record is damaged, or a tag names no published version. | changes nothing | Set the tag again, or `untag` it. Publishing a version again mends its record. |
+
+**A version's files**
+
+| published | when the version is freed |
+| --- | --- |
+| by a copy into `chainload-uploads/` | The copy is deleted, unless another version has a file in its folder. It may be the only one, so the version stays retired until a run has `--delete-files`. |
+
+A folder is listed only if it holds nothing but the version's files. Otherwise those files are, except any whose size has changed or that was written after the last `publish`.
+The list leaves out the store's root, links, and any folder that contains or lies inside a remaining version's folder, or holds the target of its links.
+
+**Beside other commands**
+
+`gc` first **closes** a version, so that the store no longer offers it, and then asks the fleet again. A load or a pin that began before that restores the version.
+One that begins later fails with "not published", unless the fleet holds a copy. Only after that answer does `gc` mark the version freed and delete anything, so a version is kept whole or freed whole.
+If `gc` is killed in between, the version stays closed until the next run, or until you publish it again.
+If one of those fails just as another run marks the version freed, its files are deleted an hour later.
+
+`gc` may be killed at any time, and the next run finishes its work. A `publish` or `tag` that needs something which `gc` is deleting fails, and says so. Repeat it once `gc` has ended,
+or an hour after `gc` was killed or warned that a deletion may yet land. Others are not held up, unless the store is full.
+In a directory with no bytes or inodes left, `gc` still frees what is due. To retire a version takes room for one small file.
+
+A request of `gc` that lands late, by however long, undoes no `publish`. At worst it deletes a new pack or difference, and loads then read the files.
+For the same reason `publish` refuses for good the folder of an upload that a killed `gc` was about to delete. Publish a copy of it.
