@@ -100,3 +100,42 @@ So our clients still get the descriptor, by a private request, `_map_with_holes`
 - By reading: the disk takes all that memory holds of a version or none, so a disk that is smaller than memory may lack the part in use. `status` says so.
 - By reading: parts of one copy take turns to restore from disk, and a part that is rebuilt fetches the whole version's difference.
 - A lease's last look covers its files. A write to a range is found only by the agent, within a second.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/parts.md) leaves out.
+
+**Loading part of a model**
+
+- In a pattern, `*` crosses folders, and one that matches a folder covers all that is in it. On the command line and in `chainload.prefetch`, a comma separates two patterns, so write `?` for one in a name.
+- A part has a path of its own, which is the same however its files were named. Patterns that match every file give the whole version, at its usual path.
+- Its files are plain files, so the folder can be copied or mounted. Like a whole version, a part that is spread over both memory tiers needs [a gate](../docs/guides/first-token.md).
+
+**Tensors and ranges**
+
+Experts lie in every file, so a client can also ask for tensors, rows of them, or any ranges of bytes. It gets those, and an error for any other byte.
+Such a file is not in the folder, since the rest of it would read as zeros. The client gets its own copy of the ranges, so allow for that in its memory limit. The node fetches each chunk that a range touches, so small tensors need a small `publish --chunk-size`.
+While it loads, a range reserves whole pages of 2 MiB. Leave room for that beside any other part that the same server has leased, or the load is refused. A Rust program whose leases end independently can queue instead, with `Client::for_others`.
+
+```rust
+let mut mine = client.tensors(&model, None)?;
+mine.retain(|tensor| tensor.name.contains(".experts.3."));
+let mut part = Selection { only: vec!["*.json".into()], ..Selection::default() };
+mine.iter().for_each(|tensor| tensor.add_to(&mut part));
+let lease = client.load(&model, &LoadOptions { part: Some(part), ..LoadOptions::default() }, |_| {})?;
+let first = lease.tensor(&mine[0])?;
+```
+
+`TensorPlace::rows` narrows a tensor, and `Lease::read` gives bytes. A load with ranges never starts early. Other languages use [the socket](../docs/reference/socket-protocol.md#parts).
+
+**On the node**
+
+| when | what happens |
+| --- | --- |
+| Two parts overlap. | They share those bytes. The second fetches only the rest, and neither waits for the other's transfer. If the first one's tier has no room for the second, that may get a copy in the other tier. |
+| The node has the whole version. | It serves any part with no transfer. A part's folder takes 5 KB for each file. |
+| A reader or a prefetch needs room. | Files that no leased or loading part uses are evicted, even while the version's other files have readers. A file that a part has a range of stays as it is, with any ranges that earlier parts left in it. |
+| The agent restarts, or the node reboots. | Readers keep their parts through the first. After the second, a part returns from the disk tier with no network. |
+| You run `ls`. | The state is `part ready`, and each tier shows the bytes that it holds. In `--json`, `ready` is false, and `part_bytes` counts the parts that are in memory. |
+| You run `pin` or `evict`. | It acts on all that the node holds of the version, and a pin also keeps the parts that come later. Only a lease keeps a part's path. |
+| Root writes to a file. | Whole files are [made immutable](../docs/concepts/tiers.md#under-a-running-reader) before their reader can write to them. The part's folders are not. A change ends just the readers that have that file, range or folder. |

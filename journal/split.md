@@ -72,3 +72,26 @@ These held:
 - Dense models in GPTQ, AWQ, W4A16 and W8A8 passed the check, and had equal parameters with and without `--split`, on two ranks. This CPU has no kernels for FP8 or quantised experts.
 - So did 12 architectures with tensor parallelism, and 10 as pipelines with a tied output layer. Tied GPT-OSS and Qwen3-Next were refused, and rightly: vLLM does not tie them.
 - 201 random parts, in chunks that ended within pages, kept their bytes through evictions, kills of the agent and the ends of their leases.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/parts.md) leaves out.
+
+**With vLLM**
+
+`run` loads every file but the weights. Each rank then rehearses its load on zeros, which shows the layers, experts and slices that it reads, and asks its agent for just those.
+Its lease ends a few seconds after it has copied them, and they stay cached until the room is needed. `--tier`, `--no-wait` and `--timeout` apply to that load too.
+Before they load, the ranks compare their digests, and the start fails if any differ.
+
+| replica of two nodes, on vLLM 0.32 and a CPU | the version | a node reads | it takes in |
+| --- | --: | --: | --: |
+| SmolLM2-135M as a pipeline, both of whose stages need the tied embedding | 273 MB | 163 MB | 167 MB |
+| a random Qwen3-MoE, with expert parallelism | 203 MB | 102 MB | 105 MB |
+
+Those versions had chunks of 256 KiB, and gave a plain start's log-probabilities. `scripts/test-engines -k test_split -rP` repeats this. It also runs dense models in GPTQ, AWQ, W4A16 and W8A8. `--split` has not run on a GPU, under Ray, in FP8 or on quantised experts.
+
+- The transfer begins once vLLM has booted, and the warm-up follows it. So for a replica on one node, [`--early`](../docs/guides/first-token.md) is quicker. With `--split`, that flag does nothing for the model.
+- The rehearsal takes about 0.2 ms for each tensor that the rank reads.
+- Tensor parallelism across nodes saves less, since a rank that takes some columns of a matrix touches all its chunks.
+- Weights that vLLM looks for beside the shards, such as an embedder's `2_Dense`, are loaded whole when it does.
+- A rank fails at once if its part can never fit beside the small files and the versions of `--with`.
