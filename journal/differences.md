@@ -117,3 +117,57 @@ The rest is from a quiet EPYC without AVX-512, with 8 GB and 16 cores. The earli
 The first three cannot be spared, and alone allow 27 GB/s. With the 0.05 s in which the difference comes, that is 23, even if decoding were free.
 
 **`publish --base` took 2.0 to 2.5 times a plain one's time,** with a median of 2.4. It now also reads 64 openers again. Making patches while hashing is still the thing to build.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/differences.md) leaves out.
+
+**Checkpoints of a model in training**
+
+`chainload publish "$version" --base BASE --packs-guarded` gives a difference to a version that is already published, in place of any that it had. That also mends one.
+Do the same for the later steps then, in order, or nodes that are several steps behind load those whole.
+If the base's files have gone, `publish` still publishes and prints the version, and then fails.
+
+**What a node does**
+
+| the node has | it takes |
+| --- | --- |
+| the base, in any tier | the difference, which travels along the usual chains among the nodes that want it |
+| a version up to eight steps back | the difference of each step since, all at once |
+| memory for one version, and the base on disk | the difference, if the disk has room for both versions. The disk then sets the pace. |
+| a part of the base, and wants that part of the new version | the whole difference, if that is at most half as large as the part |
+| no base | whole chunks, from storage until its peers have rebuilt them. It holds nobody up. |
+
+- **Tensors are matched by name and dtype,** so a new header or other shards cost little. Files that are not safetensors are matched by path and offset.
+- **A chunk is left out unless its difference halves it,** and is then fetched whole. If nearly all are, as after long training, `publish` says so and keeps no difference.
+- **A difference takes only free room,** in any tier, and goes a minute after its use. It evicts nothing but other differences, and `ls` does not show it. So leave a few percent of a version's size free in one tier.
+- **Keep one name for a run's checkpoints.** A node asks the store for a difference if it holds another version of that name, and waits up to 0.3 s for the answer.
+  It also asks, without waiting, if the version has at least 1 GiB and it holds one of nearly the same size. Other loads make no request.
+- **A difference that is missing, cut or wrong costs only time,** as does a base that rots or is evicted meanwhile. The agent warns and fetches whole chunks: within about 3 s, or after 10 s if the difference hangs.
+  `status` then names the bad file under TROUBLE. A load that went well logs `rebuilt from a difference`.
+
+`publish` refuses a base that is not published before it hashes anything. If the base's files are gone or overwritten, it publishes the version, and then fails and says so.
+
+**Speed**
+
+With 2% of the values changed, and bytes and rates at a ten-thousandth of 640 GB and 100 Gb/s, 44 agents on one busy machine took a step in 1.5 to 2.5 s, where a whole load took 38.
+**At full size a server's cores are the limit,** since it still copies and hashes every byte. By the rates below, 640 GB would take 34 to 44 s, and more cores do not help.
+That is no quicker than a whole load at 100 Gb/s, so what a difference saves there is storage and network.
+
+These are for 8 GB in a tmpfs, on virtual AMD EPYC cores, in three runs of `scripts/measure-differences`:
+
+| | cores | GB/s |
+| --- | --: | --- |
+| loading whole from a directory | 16 | 11.2 to 15.1 |
+| rebuilding one step | 16 | 14.5 to 18.6 |
+| rebuilding two steps | 16 | 12.4 to 15.2 |
+| `publish` | 32 | 17.6 to 22.4 |
+| `publish --base` | 32 | 8.2 to 11.3 |
+
+Memory that the virtual machine had never used gave about 2 GB/s, for either kind of load.
+`--base` reads both versions after the hashing, so where storage is the limit, `publish` takes three times as long with it.
+
+**The format**
+
+A [patch](../crates/delta/src/patch.rs) divides its chunk into runs of up to 64 KiB. For each it gives the place in the base, and [which values have moved by how much](../crates/delta/src/changes.rs).
+It is [encrypted](../crates/store/src/difference.rs) under a hash of the base's run that changes most, so that nobody can undo it to learn the base.
