@@ -56,3 +56,54 @@ it was in the tier before the relay had counted it. The loader now says how much
 - **Recording** 300 loads in 63 s made 60 writes of at most 53 kB, and none in the idle 12 s after. Its CPU was not measured.
 - Shares, `--select` and `forget` held on eight agents, one of them killed. The guard and the rules for a restart and an adapter were read, and their tests run, but no kubelet was started.
 - The test of a slow and a frozen node passed twelve times with up to two copies on a core. With eight on one core it needs 95 s or more.
+
+## Details as of 0.4.0
+
+Rare cases and exact figures that [the manual](../docs/guides/large-fleets.md) leaves out.
+
+**Labels**
+
+- To change its labels, restart the agent. It then follows the rollouts and orders that select it, but for orders that it has [overridden since](../docs/concepts/registry.md#the-record).
+
+**Why was that restart slow?**
+
+`chainload history` shows the fleet's last restart, and `--timeline` draws it. Here one of six nodes was frozen, and another had a slow link:
+
+```console
+$ chainload history --timeline
+Began at 2027-01-08T14:11:15Z, 11s ago, and took 10.6 s. Nodes: 6.
+
+VERSION             SIZE    LOADS  FROM STORAGE  LAST BYTE (s: median / 99% / worst)  ENGINE READY
+llama@d9b8a29ab099  8.0 MB  6      9.1 MB        5.1 / 10.5 / 10.5                    -
+
+SLOWEST   MODEL  ASKED   WAITED  WHY
+node-1-2  llama  +0.0 s  10.5 s  its agent was frozen or starved (8.4 s)
+node-0-2  llama  +0.0 s  10.5 s  waited for storage to answer (5.0 s); got 1.7 MB/s, mostly from its domain; peers found it silent, slow
+node-1-0  llama  +0.0 s  5.1 s   waited 2.1 s for the manifest
+…
+
+RANK  NODE      0 s                                                               10.6 s
+1     node-1-2  !!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!...============
+2     node-0-2  .....!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!!..=======!!!!!!!!!!==============
+3     node-1-0  ...............!!!!!!..=============
+…
+. no byte yet   q queued   = loading   ! stalled   - engine starting   | ready   x failed
+```
+
+It lists twelve servers: first those whose load failed or is still going, and then the slowest. WHY is where a server lost the most time against the median load of its version.
+The timeline adds a sample of the rest. A node that does not answer is named too, and the exit code is then 1, as for `status`. `--json` has every node, with its records.
+
+| word | meaning |
+| --- | --- |
+| the last restart | The latest burst of loads. One ends when no load has begun for a minute, or when most of its nodes start again. A burst with under a tenth of the nodes of the largest is passed over. `--since 10m` shows the loads of that time instead. |
+| WAITED | From the server's request to its last byte, or to its engine's first answer if that is known. If its agent was frozen just before, that counts too, back to the start of the restart. |
+| ENGINE READY | Give `run` the engine's health check, as in `--ready-url http://127.0.0.1:8000/health`. For a volume, it is when the pod became ready, if the chart has [`volumes.readPods=true`](../docs/start/deploying.md). Other programs can [tell the agent](../docs/reference/socket-protocol.md) themselves. |
+| `NAME@?` | A server waits, or waited in vain, for the store to say what its tag or short digest stands for. In JSON the digest is all zeros. If the store then answers, that wait counts as one for the manifest. |
+| adapters | A load with under a tenth of the size of a version in use on its node is left out, unless it came along with that version and ended last. `chainload history NAME` shows any one model. |
+
+Each agent keeps 128 records in `loads.json` in its `--state-dir`, and tells its latest eight. Adapters do not push a model's records out, and a prefetch leaves none.
+A record has the time spent on the manifest and in the queue, the first and last byte, the bytes by source, the eight longest stalls, and the peers that the node found slow.
+A crash loses at most the last second's loads, and a load that resumes stays one record.
+
+Durations go by each node's own clock. ASKED and the timeline compare clocks, so run NTP; one that is over 30 s off is corrected roughly.
+A reader's wait for an agent that has not started yet is not seen, and shows as a late ASKED.
