@@ -106,3 +106,20 @@ The last sitting had the released 0.3.0, and 4 GB of random bytes, at a load ave
 - Making buffers on another thread.
 - Opening bare bytes into the core's cache, so that the hash's loop stores them. That should pay once the tier's pages are not freshly zeroed.
 - One budget for all of an agent's memory. Kept chunks (640 MiB), chunks bound for disk (512 MiB) and streams (1 MiB each) have their own, and together can pass 1 GB.
+
+## On a machine of its own
+
+02c03792 and 0889736f ran in turn, three times each, on 32 cores of an AMD EPYC. That was before clear and lent pages were parted.
+`testing/machines/middle.py --mb 8000`, encrypted, compared every byte. Each transfer lasts under 2 s, and with 32 cores all three agents share them.
+
+| weights, cores | GB/s before | GB/s after | CPU-s a GB, medians | forwarded, % | own MB, medians |
+| --- | --- | --- | --- | --- | --- |
+| BF16, 8 | 5.3, 5.0, 4.6 | 6.2, 6.4, 6.3 | 1.40 to 1.01 | 3 to 98 | 188 to 295 |
+| BF16, 32 | 5.7, 7.0, 6.5 | 5.9, 6.2, 7.0 | 1.82 to 1.37 | 64 to 98 | 346 to 650 |
+| incompressible, 8 | 4.8, 5.0, 4.8 | 5.4, 5.7, 4.8 | 1.39 to 1.24 | 0 to 98 | 16 to 278 |
+| incompressible, 32 | 4.8, 4.7, 4.8 | 4.7, 6.0, 6.1 | 2.07 to 1.70 | 0 to 98 | 33 to 575 |
+
+Only BF16 on 8 cores is clearly faster, by 1.26 times where the goal is 1.4. The goal of 24 GB/s is missed by four times.
+More cores gave nothing, so the limit there is not the middle's CPU, and is not yet traced. With incompressible bytes on 8 cores each neighbour costs a fifth more, and the three agents' sum rises from 2.73 to 2.87.
+
+In the same sitting, an outside judge's scaled restart of 400 servers took 87.1, 86.0 and 87.3 s before, and 85.3, 84.9 and 85.2 s after, with no promise broken. Which change gave that is not known.

@@ -67,10 +67,16 @@ def false_share(call: dict, others: list[str]) -> Iterator[str]:
 def commands_answer(history: History) -> Iterator[str]:
     """With a listed code, and a cause for any but 0."""
     for call in history.of["call"]:
-        codes = [None, 0, 1, 65, 66, 69, 74, 76, 124]
+        codes = [None, 0, 1, 65, 66, 69, 76, 124]
+        codes += [74] * (call["verb"] in ("pin", "unpin", "evict", "prefetch", "tag", "untag"))
         codes += [2] * (call["verb"] == "publish")  # `gc` may have taken its files first.
         if call["has_hung"] or call["code"] not in codes or call["code"] and not call["err"]:
             yield f"{told(call)}: {call['err']!r}"
+        # Or a command could excuse any node that did not obey.
+        struck = {it.get("node") for it in history.of["fault"] if it["t"] <= call["end"]}
+        has_lost_etcd = any("etcd" in it["name"] for it in history.of["fault"] if it["t"] <= call["end"])
+        if not has_lost_etcd and (sound := [it for it in absent(call) if it in history.nodes and it not in struck]):
+            yield f"{told(call)}: it called {sound} absent, which no fault had struck"
 
 
 LIES = [

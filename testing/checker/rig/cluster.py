@@ -48,8 +48,8 @@ class Cluster:
         with open(self.logs / "etcd.log", "a") as log:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", self.work / "etcd", *urls], stdout=log, stderr=log)
         # One that is killed before it has elected itself for the first time never starts again.
-        if is_new:
-            wait_until(lambda: etcd.is_healthy(ETCD_URL), 60)
+        if is_new and not wait_until(lambda: etcd.is_healthy(ETCD_URL), 60):
+            raise TimeoutError("a new etcd has not elected itself within a minute")
 
     @contextlib.contextmanager
     def guest(self, shape=(0, 32, 0), rack=9, user=0, **flags):

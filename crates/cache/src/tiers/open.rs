@@ -162,10 +162,10 @@ impl Tiers {
         Ok(tiers)
     }
 
-    /// No cap is smaller than the fence, and one of 0 would mean that the tier is off.
+    /// A cap of 0 would mean that the tier is off.
     fn set_cap(&mut self, tier: Tier, cap_bytes: u64, fence_bytes: u64) {
-        self.fences[tier] = fence_bytes;
-        self.caps[tier] = cap_bytes.saturating_sub(fence_bytes).max(1);
+        self.fences[tier] = fence_bytes.min(cap_bytes - 1);
+        self.caps[tier] = cap_bytes - self.fences[tier];
     }
 
     /// Its root, what a file's size is rounded up to there, and what its fence takes.
