@@ -73,8 +73,8 @@ def commands_answer(history: History) -> Iterator[str]:
         if call["has_hung"] or call["code"] not in codes or call["code"] and not call["err"]:
             yield f"{told(call)}: {call['err']!r}"
         # Or a command could excuse any node that did not obey.
-        struck = {it.get("node") for it in history.of["fault"] if it["t"] <= call["end"]}
-        has_lost_etcd = any("etcd" in it["name"] for it in history.of["fault"] if it["t"] <= call["end"])
+        struck = {it.get("node") for it in history.of["fault"] if it["t"] <= call["t"]}
+        has_lost_etcd = any("etcd" in it["name"] for it in history.of["fault"] if it["t"] <= call["t"])
         if not has_lost_etcd and (sound := [it for it in absent(call) if it in history.nodes and it not in struck]):
             yield f"{told(call)}: it called {sound} absent, which no fault had struck"
 
