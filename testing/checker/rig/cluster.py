@@ -71,12 +71,13 @@ class Cluster:
         etcd.dismiss(ETCD_URL, node)  # It may have been killed, or unable to tell etcd.
 
     def wait_until_whole(self, nodes=None):
-        """Waits until the fleet's status names every node."""
+        """Waits until every node answers the fleet's status, which also names those that are stopped."""
         nodes = nodes or self.nodes
 
         def whole():
             status = nodes[0].ask("status", "--json").stdout
-            return all(f'"{node.name}"' in status for node in nodes)
+            answered = {it["member"]["node"] for it in json.loads(status)["nodes"]} if status else set()
+            return all(node.name in answered for node in nodes)
 
         self.record.add("expect", what="every agent joins the fleet", wanted=True, got=wait_until(whole, 90))
 
