@@ -90,6 +90,7 @@ class Episode:
             flags += [f"--compile-cache={self.kernels.ref}", f"--compile-cache-dir={place}"]
         flags += rng.choice([[]] * 6 + [["--no-wait"], ["--timeout", "3"]])
         style, hold = rng.choice(["plain", "closer", "early", "early"]), rng.choice([0, 0, 0, 0.3, 1, 1, 5])
+        flags = ["--early"] * (style != "early" and rng.random() < 0.3) + flags  # It is not root's, so it waits.
         load = Load(node, version.ref, hold, style, flags, [other.ref for other in also])
         self.wants[load] = [version, *also]
         if place:

@@ -9,14 +9,15 @@ from pathlib import Path
 
 from cases.contracts import expect, is_served, restart
 from rig.faults import replace
-from rig.load import Load, await_answers, finish
+from rig.load import PATIENCE_SECONDS, Load, await_answers, finish
 from rig.record import wait_until
 
 SLOW_MBIT = 12  # A version takes 4 s.
 
 
 def run(cluster, rng):
-    for case in (restarts, killed_gates, older_or_no_gate, failure, timeout, shared, opposite_orders, all_or_none):
+    cases = restarts, killed_gates, older_or_no_gate, failure, timeout, shared, opposite_orders, all_or_none
+    for case in (*cases, unprivileged):
         case(cluster, rng)
 
 
@@ -154,3 +155,17 @@ def all_or_none(cluster, rng):
         restart(node, signal.SIGKILL)
         expect(node, "each version of a run is leased", [76, 76], [node.evict(one.ref), node.evict(other.ref)])
         finish([holder], "with no faults")
+
+
+def unprivileged(cluster, rng):
+    """It cannot hold the gate's device, so it waits, even where root's reader has brought a gate up."""
+    for is_beside_root in (False, True):
+        version = cluster.models.weights("unheld")
+        with cluster.guest(etcd=None) as node:
+            cluster.network.shape(node, SLOW_MBIT)
+            others = [started(node, version)] if is_beside_root else []
+            load = Load(node, version.ref, hold=None, flags=("--early",))
+            wait_until(lambda load=load: load.started or load.ended, PATIENCE_SECONDS)
+            expect(node, "an unprivileged --early waits for the whole version", True, node.has(version))
+            finish([load, *others], "though it could not start early")
+            expect(node, "an unprivileged --early says why it waits", True, "only root" in load.errors.read_text())

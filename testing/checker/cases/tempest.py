@@ -38,4 +38,6 @@ class Tempest(Storm):
 
     def load(self, node, version, hold, rng):
         also = [rng.choice(self.versions).ref] if rng.random() < 0.25 else []
-        return Load(node, version.ref, hold, rng.choice(STYLES + ["early"] * 6), rng.choice(FLAGS), also)
+        style, flags = rng.choice(STYLES + ["early"] * 6), rng.choice(FLAGS)
+        unheeded = ["--early"] * (style != "early" and rng.random() < 0.3)  # It is not root's, so it waits.
+        return Load(node, version.ref, hold, style, [*unheeded, *flags], also)

@@ -26,7 +26,10 @@ HASH = ("--timeout=5", "--", "sh", "-c", "cd {} && sha256sum *")
 def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
     cluster.models.is_sole_writer = False
     asker = cluster.nodes[0]
-    leased, pinned, idle, *versions = (cluster.models.small(NAME) for _ in range(7))
+    # `gc` deletes only the files of uploads.
+    leased, pinned, idle, *versions = (cluster.models.small(NAME, uploads=True) for _ in range(7))
+    in_place = cluster.models.small(NAME)
+    versions.append(in_place)
     await_answers([Load(node, leased.ref, hold=None) for node in rng.sample(cluster.nodes, 2)], "with no faults")
     call(cluster.nodes[-1], "run", pinned.ref, "--", "true")
     call(cluster.nodes[-1], "pin", pinned.ref, ref=pinned.ref)
@@ -34,14 +37,16 @@ def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
     audit(cluster, versions[0])
     call(asker, "resolve", f"{NAME}:{TAGS[0]}", tag=TAGS[0])
     call(asker, "run", f"{NAME}:{TAGS[0]}", *HASH[1:], tag=TAGS[0])
-    records = cluster.store.root / ".chainload/versions"
-    is_freed = wait_until(lambda: call(asker, *GC) and any(records.glob(f"{idle.ref}.freed-*")), 120)
-    expect(asker, "gc frees a version that nothing needs", True, is_freed)
-    expect(asker, "gc leaves what was published in place", True, has_files(cluster, idle.folder, idle))
+    root, mark = cluster.store.root, f".chainload/versions/{in_place.ref}.freed-*"
+    is_freed = wait_until(
+        lambda: call(asker, *GC) and any(root.glob(mark)) and not any((root / idle.folder).glob("*")), 120
+    )
+    expect(asker, "gc frees the versions that nothing needs, and deletes the upload", True, is_freed)
     publish_again(asker, idle, PATIENCE_SECONDS)
     operators = [functools.partial(move, cluster, versions, tag) for tag in TAGS]
     operators += [functools.partial(act, cluster) for act in (read, read, collect)]
     Bustle(cluster, rng).beside(operators, seconds)
+    expect(asker, "gc leaves what was published in place", True, has_files(cluster, in_place.folder, in_place))
 
 
 def lifetime(rng: random.Random) -> float:
@@ -75,8 +80,15 @@ def audit(cluster: Cluster, version: Version) -> None:
 
 
 def publish_again(node: Node, version: Version, kill_after: float) -> None:
-    flags = f"--name={NAME}", f"--chunk-size={version.chunk_bytes}"
-    call(node, "publish", node.cluster.store.root / version.folder, *flags, kill_after=kill_after)
+    """From its folder, which `gc` may be deleting, or as a new upload if that has begun to go."""
+    root, models, folder = node.cluster.store.root, node.cluster.models, version.folder
+    flags = [f"--name={NAME}", f"--chunk-size={version.chunk_bytes}"]
+    if folder.startswith("chainload-uploads/") and not has_files(node.cluster, folder, version):
+        with models.lock:
+            folder = models.write(NAME, version.files, is_outside=True)
+        flags.append("--upload")
+    if call(node, "publish", root / folder, *flags, kill_after=kill_after)["code"] == 0:
+        version.folder = models.folder_of(version.ref)
     audit(node.cluster, version)
 
 

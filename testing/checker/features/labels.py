@@ -1,9 +1,12 @@
 """`pin`, `unpin` and `evict`, by labels and with shares, while memory is short and nodes lose their disks."""
 
 import functools
+import json
 import random
+import signal
 from collections.abc import Iterator
 
+from cases.contracts import expect
 from features.bustle import Bustle, any_node, label, scopes
 from features.calls import LIES as COMMON_LIES
 from features.calls import Write, absent, calls, confirmed, false_share, next_looks, possible, told, was_struck
@@ -24,16 +27,51 @@ def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
         call(node, "run", refs[0], "--", "true", ref=refs[0])
     for verb in VERBS:
         wait_until(functools.partial(order, cluster.nodes[0], verb, refs[0], (), 100), PATIENCE_SECONDS)
+    meet_an_absent_node(cluster, refs[1])
     Bustle(cluster, rng).beside([functools.partial(turn, cluster, ref) for ref in refs], seconds)
     for node in cluster.nodes:
         node.wait_until_up()
     look(cluster.nodes)
 
 
-def order(asker: Node, verb: str, ref: str, scope: tuple[str, ...], share: int) -> bool:
+def meet_an_absent_node(cluster: Cluster, ref: str) -> None:
+    asker, node = cluster.nodes[0], cluster.nodes[-1]
+    for one in cluster.nodes:
+        call(one, "run", ref, "--", "true", ref=ref)
+    for verb in VERBS:
+        cluster.record.add("fault", name="crash", node=node.name)
+        node.stop(signal.SIGTERM)
+        answer = call(asker, verb, ref, "--fleet", ref=ref, targets=scopes(cluster)[()], share=100)
+        expect(asker, f"{verb} succeeds and names an absent node", [0, [node.name]], [answer["code"], absent(answer)])
+        node.start()
+        cluster.record.add("healed", name="crash", node=node.name)
+        await_obedience(node, verb, ref)
+        cluster.wait_until_whole()
+        look(cluster.nodes)
+
+
+def await_obedience(node: Node, verb: str, ref: str, may_be_unable: bool = False) -> None:
+    """Of a node that was absent. In a storm, it may have no copy to pin, or a pin that `evict` must spare."""
+
+    def has_obeyed() -> bool:
+        if node.struck or (listed := node.ask("ls", "--json")).returncode:
+            return False
+        seen = {"versions": {it["model"]: it for it in json.loads(listed.stdout)}}
+        is_pinned, is_held = shows(seen, ref, "pinned"), shows(seen, ref, "held")
+        if is_done := {"pin": is_pinned, "unpin": not is_pinned, "evict": not is_held and not is_pinned}[verb]:
+            node.record.add("obeyed", node=node.name, ref=ref)
+        return is_done or may_be_unable and {"pin": not is_held, "unpin": False, "evict": is_pinned}[verb]
+
+    expect(node, f"{node.name} obeys {verb} on its return", True, wait_until(has_obeyed, PATIENCE_SECONDS))
+
+
+def order(asker: Node, verb: str, ref: str, scope: tuple[str, ...], share: int, awaits_absent: bool = False) -> bool:
     flags = [*(scope or ["--fleet"]), *[f"--at-least={share}%"] * (share < 100)]
     answer = call(asker, verb, ref, *flags, ref=ref, targets=scopes(asker.cluster)[scope], share=share)
     look(asker.cluster.nodes)
+    for node in asker.cluster.nodes if awaits_absent and answer["code"] == 0 else []:
+        if node.name in absent(answer):
+            await_obedience(node, verb, ref, may_be_unable=True)
     return answer["code"] == 0
 
 
@@ -43,13 +81,20 @@ def turn(cluster: Cluster, ref: str, rng: random.Random) -> None:
     for node in cluster.nodes if verb == "pin" else []:
         if not node.struck and rng.random() < 0.9:
             call(node, "run", ref, "--timeout=1", "--", "true", ref=ref)
-    order(any_node(cluster, rng), verb, ref, rng.choice(list(scopes(cluster))), rng.choice([100, 100, 75, 50]))
+    asker, scope, share = any_node(cluster, rng), rng.choice(list(scopes(cluster))), rng.choice([100, 100, 75, 50])
+    order(asker, verb, ref, scope, share, awaits_absent=rng.random() < 0.5)  # Or else orders pile up.
 
 
 def orders(history: History, node: str, ref: str, *verbs: str) -> list[Write]:
-    mine = [it for it in calls(history, *verbs) if it["ref"] == ref and node in it["targets"]]
-    obeyed = [it["code"] == 0 and it["share"] == 100 and node not in absent(it) for it in mine]
-    return [Write(it["since"], it["t"], it["verb"], is_confirmed) for it, is_confirmed in zip(mine, obeyed)]
+    """One that a node was absent for is confirmed once that has been seen to obey it."""
+    mine = [it for it in calls(history, *VERBS) if it["ref"] == ref and node in it["targets"]]
+    sightings = [it["t"] for it in history.of["obeyed"] if (it["node"], it["ref"]) == (node, ref)]
+    writes = []
+    for it, following in zip(mine, [*(it["since"] for it in mine[1:]), NEVER["t"]]):
+        late = [t for t in sightings if it["t"] <= t <= following]
+        is_confirmed = bool(late) or it["code"] == 0 and it["share"] == 100 and node not in absent(it)
+        writes.append(Write(it["since"], max([it["t"], *late]), it["verb"], is_confirmed))
+    return [it for it in writes if it.value in verbs]
 
 
 def subjects(history: History) -> Iterator[tuple[str, str, list[dict]]]:
@@ -132,11 +177,18 @@ def lose_a_pinned_copy(history: History) -> None:
     history.of["call"] = calls(history, "pin")
 
 
+def lose_a_late_pin(history: History) -> None:
+    late = history.of["obeyed"][0]
+    seen = next(it for it in history.of["look"] if it["node"] == late["node"] and it["since"] >= late["t"])
+    seen["versions"][late["ref"]]["pinned"] = False
+
+
 LIES = [
     *COMMON_LIES,
     (pins_are_as_ordered, lambda h: after_first(h, "pin", pinned=False)),
     (pins_are_as_ordered, lambda h: after_first(h, "unpin", pinned=True)),
     (pins_are_as_ordered, lambda h: [it["targets"].pop() for it in calls(h, "pin")]),
+    (pins_are_as_ordered, lose_a_late_pin),
     (pinned_copies_stay, lose_a_pinned_copy),
     (evictions_stay_done, lambda h: after_first(h, "evict", tiers={"disk": 1})),
     (shares_are_true, lambda h: after_first(h, "pin", pinned=False).update(share=99, err=" ".join(h.nodes))),

@@ -82,29 +82,43 @@ class Models:
         files[shifted] = files[shifted][base.chunk_bytes :] + files[shifted][: base.chunk_bytes]
         return self.publish(base.name, files, base.chunk_bytes)
 
-    def small(self, name: str) -> Version:
+    def small(self, name: str, uploads: bool = False) -> Version:
         """About an adapter's share of a model."""
-        return self.publish(name, {path: self.rng.randbytes(70 * KIB) for path in ("a.bin", "b.bin")}, 32 * KIB)
+        files = {path: self.rng.randbytes(70 * KIB) for path in ("a.bin", "b.bin")}
+        return self.publish(name, files, 32 * KIB, uploads)
 
-    def write(self, name: str, files: dict[str, bytes]) -> str:
-        """Into a new folder."""
+    def write(self, name: str, files: dict[str, bytes], is_outside: bool = False) -> str:
+        """Into a new folder, which is given relative to the store."""
         self.count += 1
-        folder = f"{name}/v{self.count}"
+        folder = "../outside/" * is_outside + f"{name}/v{self.count}"
         for path, data in files.items():
             target = self.root / folder / path
             target.parent.mkdir(parents=True, exist_ok=True)
             target.write_bytes(data)
         return folder
 
-    def publish(self, name, files, chunk_bytes):
+    def publish(self, name, files, chunk_bytes, uploads=False):
         with self.lock:
-            return self.index(name, self.write(name, files), files, chunk_bytes)
+            return self.index(name, self.write(name, files, uploads), files, chunk_bytes, uploads)
 
-    def index(self, name, folder, files, chunk_bytes):
+    def folder_of(self, ref: str) -> str:
+        return json.loads((self.root / ".chainload/versions" / ref).read_text())["folder"]
+
+    def index(self, name, folder, files, chunk_bytes, uploads=False):
         before = self.listing()
-        command = [self.binary, "publish", self.root / folder, "--store", self.root, "--name", name]
+        command = [
+            self.binary,
+            "publish",
+            self.root / folder,
+            "--store",
+            self.root,
+            "--name",
+            name,
+            *["--upload"] * uploads,
+        ]
         done = subprocess.run([*command, "--chunk-size", str(chunk_bytes)], capture_output=True, text=True, check=True)
         ref = done.stdout.splitlines()[-1]
+        folder = self.folder_of(ref) if uploads else folder
         self.record.add(
             "version",
             ref=ref,
