@@ -554,3 +554,38 @@ A separate review, by a model that wrote none of them, read every check that cha
 | Tests that change a tier after a reader | They wait for the flag to go, or lift it. `a_reader_that_never_drops_its_lease_…` and `so_is_a_compile_cache_that_is_spoilt_…` have an agent without root, where the last look still runs. |
 | Tests of holes, of hashing ranges at exit and of an older hasher | Deleted with their subject: ranges are copies. So is the property test of when the flag is wanted. |
 | The expected failures of C5c and W17 | Deleted. Both are stated limits. |
+
+## Checks that were shortened or deleted after 02c03792
+
+A model that wrote none of these changes read each removed assertion. "Gone" means that 0.4.0 gives up its subject on purpose, with a step in the changelog.
+**One removed step hid a loss,** [F27](bugs/F27-second-restore-at-new-urls-sets-the-record-back.md). Every other restored case passes.
+
+| check | removed | verdict |
+| --- | --- | --- |
+| `version_9.snap` | The snapshot, and the test of its digest | Gone: no earlier protocol is spoken. The current snapshot covers two more crates. Nothing will stop an edit of it once 12 is released, so that test should return then. |
+| `pin_lists.rs` | Two lists that part ways; lists found by name, card or machine id | Gone: one list, one owner. `another_agent_in_a_state_folder_…` and `a_renamed_node_…` still require that no pin is inherited or lost. |
+| | A rollback to 0.2.0, and its unpins (F15a) | Gone: no downgrades. |
+| `backups.rs` | The move to a second backup's URL | **Restored, and fails:** F27. |
+| | A kill straight after each confirmation; an expired rollout; a backup that an earlier release wrote | Restored. |
+| | A start that reaches an emptied or restored etcd first | Covered by `what_one_agent_knew_…`, and on three backends by `a_restore_or_a_loss_…`. |
+| | Forgotten nodes; a cancellation in a full etcd; a drill with the same cluster id | Gone: there is no `forget` of nodes, a command must be recorded, and the cluster id is not what tells a drill apart. |
+| `both.rs` | An agent that freezes between reading and writing | Restored, on all three backends. |
+| | The rest | Moved to `conformance.rs` and `directory.rs`. Rollouts became edits, with 12 at once for 6. |
+| `unregistered.rs` | A selector against labels that could not be registered; being cut off from an etcd that is then emptied | Restored, as obedience on return. |
+| | Commanding an agent that has no registry; the roster, and who may enrol in it | Gone. `absent.rs` requires that it obeys once it is back. An agent that was relabelled meanwhile is not named as absent, if its old labels do not match. |
+| `lost_data.rs` | The loss of the registry's directory | Restored, as obedience on return. |
+| | Absent nodes fail a command after etcd is emptied | Gone. The warnings moved to `absent.rs`, and `what_one_agent_knew_…` covers obedience. |
+| `absent.rs` | Absent nodes fail commands, `gc` and `prefetch` until forgotten; the limit on calls to those long gone | Gone: they are named for ten minutes, and obey on return. No test now restarts a target of a waiting `prefetch` within its lease. |
+| `floods.rs` | Five cases of a list of rollouts that is too long, or is compacted between its pages | There is no such list: the record is one value. `a_record_of_the_greatest_size_…` covers the refusal, and ending an entry when it is full. |
+| `leases.rs` | Ties, the agent's keeper, and H23b | Gone. `daemons.rs` covers the keeper of `run`, though not on a kernel without `close_range`. |
+| `test_leases.py` | Children with no descriptor; the check of ranges at exit; an older hasher; C5c | Gone. C2c's expected failure must now pass. |
+| `gc/doubts.rs` | Deletions among files that were published in place | Gone. But uploads are still deleted, so these are restored for them: a folder that is moved and linked, a kept version that links to one or lies in it, a hard link, and a lost manifest. |
+| `test_restores.py` | A rollout that 55530738 writes to a restored etcd; forgotten nodes | Gone: no downgrades, and no `forget` of nodes. The remaining test also requires another rollout to survive. |
+| `a_disk_that_fills_up_below_its_cap_…` | Nothing, but the check for room now refuses before any write | It no longer met a failed write, and nor did any test on a real disk. `a_disk_that_fills_up_in_the_middle_of_a_copy_…` does, for a prefetch. A background copy from memory is too quick to catch. |
+| The checker's `labels` | An absent node was excused for ever | Strict again: it must obey `pin`, `unpin` and `evict` on its return, and stay so. |
+| The checker's `catalog` | `gc` deleted no file | Strict again: all but one version are uploads, published again while their files go. |
+| The checker's early readers | Only root asked for `--early` | Strict again: others ask in `early`, `combinations` and `tempest`, and must get the whole version. |
+
+The same review read dae6ae1d, which keeps clear bytes out of lent pages, and found it sound. Only two places write such pages, both with bytes straight from an encrypted socket.
+Records there are opened through a shared reference, a parcel's secret is opened into a buffer of its own, and `start_tape` copies only what follows the last opened record.
+The only other `sendfile` is of a tier's file, on a link in the clear.

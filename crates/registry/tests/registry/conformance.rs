@@ -137,6 +137,7 @@ on_every_backend!(
     those_that_leave_or_die_are_named_with_their_labels_until_they_return,
     edits_reach_members_present_and_future,
     each_of_many_edits_at_once_sees_the_one_before,
+    an_agent_that_freezes_in_its_edit_neither_holds_up_nor_undoes_another,
     an_entry_ends_after_its_lifetime_though_its_writer_has_gone,
     a_restore_or_a_loss_sets_nothing_back_whether_agents_run_through_it_or_not,
     a_record_of_the_greatest_size_is_kept_and_a_larger_one_refused,
@@ -229,6 +230,21 @@ async fn each_of_many_edits_at_once_sees_the_one_before(service: impl Service) {
     };
     futures::future::try_join_all((0..12).map(|at| agents[at % 2].edit(count))).await.unwrap();
     assert_eq!(json!(agents[0].read_wishes().await.unwrap()), json!({"m": 12}));
+}
+
+async fn an_agent_that_freezes_in_its_edit_neither_holds_up_nor_undoes_another(service: impl Service) {
+    let (backend, once) = (&service.backend(), std::sync::Once::new());
+    let overtake = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async { put(&join(backend, "b1").await, "theirs", &json!(1)).await });
+    };
+    // This is called between the reading and the writing.
+    let count = |it: &mut Edit| {
+        once.call_once(|| std::thread::scope(|scope| _ = scope.spawn(overtake)));
+        it.put("ours".into(), json!(it.wishes.contains_key("theirs")), None)
+    };
+    join(backend, "a1").await.edit(count).await.unwrap();
+    hears(&join(backend, "c1").await, &json!({"ours": true, "theirs": 1})).await;
 }
 
 async fn an_entry_ends_after_its_lifetime_though_its_writer_has_gone(service: impl Service) {

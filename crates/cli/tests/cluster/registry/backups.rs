@@ -87,8 +87,8 @@ fn an_agent_of_a_copy_of_etcd_does_not_command_the_fleet_nor_bring_its_commands_
 #[test]
 fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fleet() -> Result<()> {
     let (cluster, model) = staged()?;
-    let [copy, stranger] = [(); 2].map(|()| Cluster::without_agents(with_etcd(&[1])).unwrap());
-    restore(&copy, &back_up(&cluster)?)?;
+    let [copy, second, stranger] = [(); 3].map(|()| Cluster::without_agents(with_etcd(&[1])).unwrap());
+    [&copy, &second].into_iter().try_for_each(|it| restore(it, &back_up(&cluster)?))?;
     let new = cluster.publish("new", Shape::of(1000))?.reference;
     printed(&cluster, 0, &["prefetch", &new])?;
     printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"])?;
@@ -96,6 +96,10 @@ fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fle
     let move_to = |node, to| start_with(&cluster, node, &[("--etcd", &flag(to, 0, "--etcd"))]);
     let (_newcomer, agent) = (move_to(1, &copy)?, move_to(0, &copy)?);
     wait_until("the copy has caught up", || wanted(&cluster, 1) == [&*new])?;
+    drop(agent);
+    let agent = move_to(0, &second)?;
+    let found = wanted(&cluster, 0);
+    chainload_abilities::known_bug("F27", "it is set back", || assert_eq!(found, [new], "it is set back"));
     drop(agent);
     let _agent = move_to(0, &stranger)?;
     assert_eq!(wanted(&cluster, 0), [""; 0]);
@@ -118,6 +122,59 @@ fn a_record_outlasts_a_change_of_secret_but_does_not_enter_another_fleet_at_the_
         cluster.start_agents([0])?;
         assert_eq!(wanted(&cluster, 0), expected);
     }
+    Ok(())
+}
+
+/// Node 0 is killed at once, and comes back to this backup. Gives what a newcomer then finds there.
+fn wanted_after_restoring(cluster: &Cluster, backup: &[Value]) -> Result<Vec<String>> {
+    cluster.all().for_each(|node| cluster.nodes[node].kill_agent());
+    restore(cluster, backup).and_then(|()| cluster.start_agents([0]))?;
+    // A start waits until etcd has all that its agent knows.
+    let probe = cluster.publish("probe", Shape::of(1000))?.reference;
+    printed(cluster, 0, &["prefetch", &probe, "--detach"])?;
+    cluster.start_agents([1])?;
+    Ok(wanted(cluster, 1).into_iter().filter(|it| *it != probe).collect())
+}
+
+#[test]
+fn a_change_is_remembered_before_it_is_confirmed() -> Result<()> {
+    let (cluster, old) = staged()?;
+    let (backup, new) = (back_up(&cluster)?, cluster.publish("new", Shape::of(1000))?.reference);
+    for (version, flag, expected) in [(&old.reference, "--cancel", &[][..]), (&new, "--detach", &[&*new])] {
+        printed(&cluster, 0, &["prefetch", version, flag])?;
+        assert_eq!(wanted_after_restoring(&cluster, &backup)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rollout_that_has_expired_stays_so_after_a_restore() -> Result<()> {
+    let (cluster, kept) = staged()?;
+    let brief = cluster.publish("brief", Shape::of(1000))?.reference;
+    printed(&cluster, 0, &["prefetch", &brief, "--detach", "--lifetime=5"])?;
+    let backup = back_up(&cluster)?;
+    wait_until("it has expired", || !wanted(&cluster, 0).contains(&brief))?;
+    assert_eq!(wanted_after_restoring(&cluster, &backup)?, [kept.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_outlasts_a_backup_that_an_earlier_release_wrote() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let [kept, ended] =
+        ["kept", "ended"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap().reference);
+    let backup = [("a", &kept), ("b", &ended)].map(|(id, model)| {
+        let rollout =
+            json!({"id": id, "model": model, "tier": null, "targets": {}, "expires_unix_seconds": u32::MAX});
+        let [key, value] =
+            [format!("/chainload/rollouts/{id}"), rollout.to_string()].map(|it| STANDARD.encode(it));
+        json!({"key": key, "value": value})
+    });
+    wait_until("etcd answers", || restore(&cluster, &backup).is_ok())?;
+    cluster.start_agents([0])?;
+    assert_eq!(wanted(&cluster, 0).len(), 2);
+    printed(&cluster, 0, &["prefetch", &ended, "--cancel"])?;
+    assert_eq!(wanted_after_restoring(&cluster, &backup)?, [kept]);
     Ok(())
 }
 

@@ -95,6 +95,52 @@ async fn in_doubt_of_the_fleet_nothing_is_retired_or_freed() {
 }
 
 #[tokio::test]
+async fn an_uploads_files_stay_if_their_folder_is_moved_and_linked_during_a_run() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    publish_step(store, root, UPLOAD, "m", 1).await;
+    fates(store, &ruthless()).await;
+    let (old, new) = (root.join(UPLOAD), root.join("new"));
+    let mut ask = |_: &[Verdict], _: &mut Policy| {
+        if has_file(root, ".closed-") && !new.exists() {
+            fs::rename(&old, &new).and_then(|()| symlink(&new, &old)).unwrap();
+        }
+    };
+    store.gc_asking(&ruthless(), &mut ask).await.unwrap();
+    assert_eq!(bytes_in(&new), 2510);
+}
+
+#[tokio::test]
+async fn an_upload_stays_while_a_kept_version_lies_in_it_or_links_to_it_even_with_no_manifest() {
+    for way in ["link", "inside", "hard link"] {
+        let root = tempfile::tempdir().unwrap();
+        let (root, store) = (root.path(), &open(root.path()));
+        publish_step(store, root, UPLOAD, "m", 1).await;
+        let kept = match way {
+            "inside" => publish(store, &format!("{UPLOAD}/sub"), "served").await,
+            _ => publish_step(store, root, "kept", "served", 1).await,
+        };
+        store.tag(&kept, "prod").await.unwrap();
+        let [upload, own] = [UPLOAD, "kept"].map(|it| root.join(it));
+        let (manifest, aside) =
+            (root.join(format!(".chainload/manifests/{}", kept.digest)), root.join("aside"));
+        match way {
+            "link" => fs::remove_dir_all(&own).and_then(|()| symlink(UPLOAD, &own)),
+            "inside" => fs::rename(&manifest, &aside),
+            _ => fs::remove_file(own.join("config"))
+                .and_then(|()| fs::hard_link(upload.join("config"), own.join("config"))),
+        }
+        .unwrap();
+        for _ in 0..2 {
+            _ = store.gc(&ruthless()).await;
+        }
+        _ = fs::rename(aside, manifest);
+        assert!(loads(store, &kept).await, "{way}");
+        assert_eq!(upload.exists(), way != "hard link", "{way}");
+    }
+}
+
+#[tokio::test]
 async fn nothing_changes_if_a_tag_names_no_record_or_something_listed_is_not_found() {
     for damage in ["tag", "folder"] {
         let (root, store, model) = with_one_retired().await;

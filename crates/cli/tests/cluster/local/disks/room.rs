@@ -87,3 +87,32 @@ fn the_default_ram_tier_is_a_quarter_of_a_containers_memory() -> Result<()> {
     assert!(status.to_string().contains(r#""cap_bytes":100000000"#), "{status}");
     Ok(())
 }
+
+/// The check for room has passed by then, so it is a write that fails.
+#[test]
+fn a_disk_that_fills_up_in_the_middle_of_a_copy_costs_no_load_and_leaves_no_wrong_byte() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, small) = (host.publish("m", &[8_000_000])?, host.publish("small", &[1000])?);
+    let agent = host.boot(&["--ram-size", "10MB", "--max-storage-rate", "200kB"])?;
+    let on_disk = || host.listed(&model).and_then(|it| it.tiers.get(&Tier::Disk).copied()).unwrap_or(0);
+    host.must(&["prefetch", &model, "--tier", "disk", "--detach"])?;
+    wait_until("it has begun", || on_disk() > 0)?;
+    // The kernel gives back some of what it has reserved for a write.
+    let mut other = std::fs::File::create(host.path("disk/other"))?;
+    wait_until("a write has failed", || {
+        _ = std::io::copy(&mut std::io::repeat(1), &mut other);
+        host.log().contains("No space left on device")
+    })?;
+    assert!(on_disk() < 8_000_000);
+    host.load(&small)?;
+    host.power_off(agent)?;
+    let agent = host.boot(&["--ram-size", "10MB"])?;
+    host.load(&model)?;
+
+    other.set_len(0)?;
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let _agent = host.boot_without_storage(&["--ram-size", "10MB"])?;
+    host.load(&model).map(drop)
+}

@@ -88,6 +88,46 @@ fn an_agent_that_has_lost_etcd_is_still_listed_and_obeys_once_it_has_it_again() 
 }
 
 #[test]
+fn a_selector_goes_by_the_labels_that_an_agent_could_not_register_even_if_etcd_is_then_emptied() -> Result<()>
+{
+    for is_emptied in [false, true] {
+        let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+        let gate = Gate::open(etcd_addr(&cluster))?;
+        cluster.start_agents([0])?;
+        let mut first = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+        await_keys(&cluster, "members", 2)?;
+        let [selected, spared] = [(); 2].map(|()| held_by(&cluster, &[1]).unwrap());
+        super::super::rollouts::wanted(&cluster, 1);
+        rustix::process::kill_process(rustix::process::Pid::from_child(&first.0), Signal::TERM)?;
+        first.exit_code()?;
+        gate.shut();
+        let _relabelled = start_with(&cluster, 1, &[("--etcd", &gate.url), ("--labels", "pool=new")])?;
+        // It takes orders newest first.
+        for (model, selector) in [(&selected, "--select=pool=new"), (&spared, "--select=pool!=new")] {
+            outcome(&cluster, 0, &["evict", &model.reference, selector])?;
+        }
+        if is_emptied {
+            cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+        }
+        gate.state().is_shut = false;
+        wait_until("it has obeyed", || cached(&cluster, 1, &selected).is_null())?;
+        assert_eq!(cached(&cluster, 1, &spared)["ready"], true);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_absent_node_obeys_though_the_registrys_directory_is_lost() -> Result<()> {
+    let cluster = start_joined(Spec { registry: Registry::Embedded, ..Spec::new(BINARY, &[2]) })?;
+    let (model, folder) = (held_by(&cluster, &[1, 0])?, flag(&cluster, 0, "--registry-dir"));
+    stop(&cluster, 1)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    std::fs::rename(&folder, format!("{folder}-lost"))?;
+    cluster.start_agents([1])?;
+    wait_until("it has obeyed", || json(&cluster, 1, "ls").is_ok_and(|it| it == json!([])))
+}
+
+#[test]
 fn a_listing_names_a_stopped_agent_and_fails_only_if_it_was_asked_for() -> Result<()> {
     for registry in [Registry::Etcd, Registry::Embedded] {
         let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[1, 1]) })?;
