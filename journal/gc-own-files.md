@@ -22,6 +22,10 @@ A wrong guess: a retirement was named by its second and the confirmations in `gc
 `a_version_that_is_pinned_after_a_run_was_killed_is_restored_whole_or_freed_whole` kills a run at each request.
 
 Three reproductions of 0.3.0's losses hold up the renaming of a checkpoint's file, which no longer happens. Copies that hold up the two marks instead find each version kept whole or freed whole.
+They were run again with a load and a pin at each of `gc`'s renames, links and unlinks in turn: alone, beside a second `gc`, and after a kill.
+The checkpoint had an empty file, and was uploaded or lay in two folders. No file in place went, and each version that stayed loaded whole on an empty node.
+One outcome first looked like a leak. If one run restores just as the other sets the final mark, the restore fails, the version is freed, and its upload stays for an hour (`Entries::contested`).
+In 16 such stores of 16, a `gc` whose clock was 61 minutes ahead deleted it. No pin had succeeded there.
 
 **Cost.** Owners delete their own checkpoints, from `gc`'s list. A freed version leaves its record, manifest, attributes and one mark: 5 MB for 640 GB, and two names in each listing.
 Reading a retired version's record takes two more requests. A run that is killed between the marks hides the version until the next.

@@ -52,3 +52,6 @@ Then listings print what they have and exit with 1, `pin`, `unpin` and `evict` f
 - A local `pin`, `unpin` or load is later than every order that the node had heard of, and than every one with an earlier date. So keep clocks in step: a node whose clock is ahead can miss an order that is given while it is absent, or soon after it was pinned without the registry.
 - A rollout's `--lifetime` is counted down by the running agents, so no clock need be right. Time in which none runs does not count, and each restart of all of them can add ten minutes.
 - It may take 1 MB, which is about 20,000 named nodes. One command takes 64 KiB of names, so name domains where you can.
+
+**Departed nodes kept etcd busy.** In 0.3.0, five arrivals cost 81,000 reads once 500 nodes had left. The reproduction runs `forget`, which now has nothing to forget.
+Without that line, they cost 42 reads, against 37 in a young fleet.
