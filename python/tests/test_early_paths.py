@@ -291,6 +291,30 @@ def test_it_and_any_outsider_are_ended_before_a_call_fails(cluster, start, kind)
     assert (outsider.stdout.read(), outsider.wait()) == ("", -signal.SIGKILL)
 
 
+def test_no_call_fails_though_its_watcher_and_the_agent_are_killed_with_the_gate(cluster, start):
+    reader = start("print()\nwhile os.path.isfile(shard): pass\nprint('absent')")
+    assert reader.stdout.readline() == "\n"
+    children = Path(f"/proc/{reader.pid}/task/{reader.pid}/children").read_text().split()
+    [watcher] = [int(it) for it in children if b"watcher" in Path(f"/proc/{it}/cmdline").read_bytes()]
+    processes = [watcher, *gate_processes(cluster)]
+    cluster.agents[0].kill()
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        for pid in processes:
+            with suppress(ProcessLookupError):
+                os.kill(pid, blow)
+    cluster.agents[0].start()
+    assert (reader.stdout.readline(), reader.wait()) == ("", -signal.SIGKILL)
+
+
+def test_one_that_cannot_hold_the_device_is_refused_a_spread_version(cluster, gates):
+    ref = cluster.publish("spread", {f"{it}.bin": os.urandom(4 << 20) for it in range(4)})
+    agent = cluster.add_agent(ram_size="13MB", accel_dir=cluster.dir / "accel", accel_size="13MB")
+    argv = [sys.executable, "-c", f"import chainload; chainload.open('{ref}', socket='{agent.socket}')"]
+    subprocess.run(argv, check=True)
+    said = subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", *argv], capture_output=True, text=True)
+    assert said.returncode == 1 and "raise --ram-size" in said.stderr
+
+
 def test_and_one_whose_gate_is_unmounted(cluster, start):
     reader = start("os.chdir(model.path); print(); sys.stdin.read()")
     assert reader.stdout.readline() == "\n"

@@ -119,8 +119,8 @@ impl Client {
         options: &LoadOptions,
         on_progress: impl FnMut(&Progress),
     ) -> Result<Vec<Lease>, Error> {
-        self.load_unless(model, with, options, on_progress, |sight, on_progress| {
-            let Some(cause) = sight.why_barred() else { return false };
+        self.load_unless(model, with, options, false, on_progress, |sight, on_progress| {
+            let Some(cause) = sight.why_barred(false) else { return false };
             let waiting_for = Some(format!("the whole model: {cause}"));
             on_progress(&Progress { stage: Stage::Fetching, waiting_for, ..Progress::default() });
             true
@@ -137,8 +137,9 @@ impl Client {
         on_progress: impl FnMut(&Progress),
         mut on_no_gate: impl FnMut(&str),
     ) -> Result<Vec<Lease>, Error> {
-        self.load_unless(model, with, options, on_progress, |sight, _| {
-            sight.why_no_gate().or_else(|| sight.why_barred()).map(&mut on_no_gate).is_some()
+        let has_heirs = !self.is_for_others;
+        self.load_unless(model, with, options, has_heirs, on_progress, |sight, _| {
+            sight.why_no_gate().or_else(|| sight.why_barred(has_heirs)).map(&mut on_no_gate).is_some()
         })
     }
 
@@ -147,15 +148,21 @@ impl Client {
         model: &ModelRef,
         with: &[ModelRef],
         options: &LoadOptions,
+        has_heirs: bool,
         mut on_progress: impl FnMut(&Progress),
         mut is_too_early: impl FnMut(&Sight, &mut dyn FnMut(&Progress)) -> bool,
     ) -> Result<Vec<Lease>, Error> {
         let began = Instant::now();
         let load = |options: &LoadOptions, on_progress: &mut dyn FnMut(&Progress)| {
             let timeout = options.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
-            self.persist(timeout, on_progress, |deadline, on_progress| {
+            let leases = self.persist(timeout, on_progress, |deadline, on_progress| {
                 self.try_load(model, with, options, deadline, on_progress)
-            })
+            })?;
+            // A spread version has no path but its gate, so there is nothing to wait for.
+            match leases.iter().filter(|it| it.is_spread).find_map(|it| it.sight.why_barred(has_heirs)) {
+                Some(cause) => Err(Error::NoGate(format!("{cause}; or raise --ram-size until it fits"))),
+                None => Ok(leases),
+            }
         };
         let leases = load(options, &mut on_progress)?;
         match options.early && leases.iter().any(|lease| is_too_early(&lease.sight, &mut on_progress)) {

@@ -45,12 +45,21 @@ impl Stopped {
     }
 
     /// Returns once they have closed their files, unless that takes long.
-    pub fn kill_and_wait(mut self) {
+    pub fn kill_and_wait(self) {
+        self.kill_within(PATIENCE);
+    }
+
+    /// Returns whether they have closed their files in that time.
+    pub fn kill_within(mut self, limit: Duration) -> bool {
         self.kill();
         let began = Instant::now();
-        while self.0.iter().any(Process::lives) && began.elapsed() < PATIENCE {
+        while self.0.iter().any(Process::lives) {
+            if began.elapsed() > limit {
+                return false;
+            }
             thread::sleep(BETWEEN_LOOKS);
         }
+        true
     }
 
     /// Children go first, since the kernel wakes a stopped process group that has lost its parent.
@@ -127,6 +136,12 @@ impl Process {
             _ => false,
         })
     }
+}
+
+/// The folder in `/proc` of a process, and those of its ancestors.
+pub fn lineage(process: &Path) -> impl Iterator<Item = PathBuf> {
+    let parent = |it: &PathBuf| stat_field(it, 4).map(|pid| Path::new("/proc").join(pid));
+    std::iter::successors(Some(process.to_owned()), parent)
 }
 
 fn number_of(folder: &Path) -> Option<i32> {

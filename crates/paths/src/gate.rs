@@ -1,7 +1,7 @@
 //! The names by which a gate and its readers understand each other. `docs/reference/socket-protocol.md` tells them for
 //! other languages. Both also ask here who is inside a gate.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
@@ -50,6 +50,23 @@ pub fn insiders(device: Device) -> impl Fn(&Path) -> bool {
     // A bind that the whole machine sees says nothing about any one process.
     let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
     move |process| works_in(process, device) || binds_count && was_given(process, device)
+}
+
+/// Whether the process is a reader that keeps the device of the gate with this sign of life. Such a one has the device in
+/// an io_uring, and the sign of life open with `O_PATH`, whose link in `/proc` has no permissions.
+pub fn has_inherited(process: &Path, alive: &fs::Metadata) -> bool {
+    let open = |name: &'static str| {
+        let all = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        all.filter(move |it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
+    };
+    let is_the_mark = |link: fs::DirEntry| {
+        link.metadata().is_ok_and(|it| it.mode() & 0o777 == 0)
+            && link.path().metadata().is_ok_and(|it| (it.dev(), it.ino()) == (alive.dev(), alive.ino()))
+    };
+    let has_a_device = |ring: fs::DirEntry| {
+        fs::read_to_string(process.join("fdinfo").join(ring.file_name())).is_ok_and(|it| it.contains("fuse"))
+    };
+    open(ALIVE).any(is_the_mark) && open("anon_inode:[io_uring]").any(has_a_device)
 }
 
 /// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.

@@ -13,13 +13,13 @@ mod words;
 use std::{
     ffi::OsString,
     io,
-    os::fd::IntoRawFd,
+    os::fd::{AsFd, IntoRawFd},
     process::Command,
     time::{Duration, Instant},
 };
 
 use chainload_client::{
-    AnyRef, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
+    AnyRef, Arriving, Error, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
@@ -194,8 +194,8 @@ pub(super) fn part_of(model: &AnyRef, only: Vec<String>) -> Result<Option<Select
 }
 
 /// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.
-fn hand_down(lease: &Lease) -> io::Result<()> {
-    let copy = rustix::io::fcntl_dupfd_cloexec(lease, 100).or_else(|_| rustix::io::dup(lease))?;
+fn hand_down(file: impl AsFd) -> io::Result<()> {
+    let copy = rustix::io::fcntl_dupfd_cloexec(&file, 100).or_else(|_| rustix::io::dup(&file))?;
     rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
     _ = copy.into_raw_fd();
     Ok(())

@@ -20,6 +20,7 @@ use rustix::{
 };
 
 use super::gate::listen_to;
+pub use super::sealed::SealedDevice;
 
 /// Makes the calls into a dead gate wait, until it is dropped or this process ends.
 ///

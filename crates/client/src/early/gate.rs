@@ -21,7 +21,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::device::{HeldDevice, copy_device, may_copy_device};
+use super::device::{HeldDevice, SealedDevice, copy_device, may_copy_device};
 use crate::{Error, Progress, Stage, protocol::Showing};
 
 /// A gate answers in microseconds, unless it has been stopped.
@@ -30,7 +30,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const UNSEEN: &str =
     "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation";
 const UNHELD: &str = "if the gate were killed, late files would look absent; only root can prevent that, \
-    with CAP_SYS_PTRACE, the gate's pid namespace and no seccomp filter";
+    with CAP_SYS_PTRACE, the gate's pid namespace, io_uring and no seccomp filter";
 
 /// How this process sees a version's directory.
 #[derive(Debug)]
@@ -103,10 +103,10 @@ impl Sight {
         }
     }
 
-    /// Why a reader must not go through the gate while files are late.
-    pub fn why_barred(&self) -> Option<&str> {
+    /// Why a reader must not go through the gate. One that `has_heirs` hands its lease down to other processes.
+    pub fn why_barred(&self, has_heirs: bool) -> Option<&str> {
         match self {
-            Self::Gated(watch) if !watch.can_be_held() => Some(UNHELD),
+            Self::Gated(watch) if !watch.can_be_held(has_heirs) => Some(UNHELD),
             Self::Barred(cause) => Some(cause),
             _ => None,
         }
@@ -140,8 +140,11 @@ impl Watch {
         any_waiter(|thread| thread_name(thread).is_some_and(may_wait))
     }
 
-    fn can_be_held(&self) -> bool {
-        may_copy_device() && copy_device(&self.sign_of_life).is_some()
+    fn can_be_held(&self, has_heirs: bool) -> bool {
+        match has_heirs {
+            true => SealedDevice::of(&self.sign_of_life).is_some(),
+            false => may_copy_device() && copy_device(&self.sign_of_life).is_some(),
+        }
     }
 
     pub fn hold(&self) -> Option<HeldDevice> {

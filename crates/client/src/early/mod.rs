@@ -7,6 +7,7 @@ mod announcement;
 pub mod device;
 pub(crate) mod files;
 pub(crate) mod gate;
+mod sealed;
 
 use std::{
     fs::File,

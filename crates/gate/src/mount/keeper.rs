@@ -76,7 +76,7 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
     match order {
         Order::Clear(place) => MountPoint::open(&place, user)?.unmount().map(|()| None),
         Order::EndStranded { place, unmounts } => {
-            stranded::end(&MountPoint::open(&place, user)?, unmounts).map(|()| None)
+            stranded::end(&MountPoint::open(&place, user)?, &place.sign_of_life(), unmounts).map(|()| None)
         }
         Order::Show { plan, only_binds } => {
             let (notes, copy) = (Notes::new(plan.files.len())?, TierCopy::open(plan, user, group)?);

@@ -4,8 +4,12 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
-use chainload_paths::gate::{Device, device_of_folder, insiders};
+use chainload_paths::{
+    ending::lineage,
+    gate::{Device, device_of_folder, has_inherited, insiders},
+};
 use nix::unistd::setfsuid;
+use rustix::mount::{UnmountFlags, unmount};
 
 use super::copy::{FILE_SYSTEM, MountPoint, path_of};
 use crate::Stopped;
@@ -17,13 +21,15 @@ const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
 const FOR_A_HOLDER: Duration = Duration::from_secs(2);
 
 /// With `unmounts`, that comes first, since it takes the cover from a container too.
-pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
+pub(super) fn end(point: &MountPoint, alive: &Path, unmounts: bool) -> io::Result<()> {
     // While this is open, no other file system can get the device's number.
     let root = point.root()?;
     let device = device_of_folder(&path_of(&root)).filter(|&device| is_a_gate(device));
     if unmounts {
-        if device.is_some() {
-            await_holders(root.try_clone()?);
+        if let Some(device) = device
+            && !await_holders(root.try_clone()?)
+        {
+            end_heirs(&root, device, alive)?;
         }
         point.unmount()?;
     }
@@ -41,10 +47,28 @@ pub fn end_all_inside(mount_point: &Path, device: Device) -> io::Result<()> {
 }
 
 /// A call returns only once they have let go. Beneath the mount, their readers would find only some of the files.
-fn await_holders(root: fs::File) {
+fn await_holders(root: fs::File) -> bool {
     let (tell, answer) = mpsc::channel();
     _ = thread::Builder::new().spawn(move || tell.send(rustix::fs::fstatfs(root).is_ok()));
-    _ = answer.recv_timeout(FOR_A_HOLDER);
+    answer.recv_timeout(FOR_A_HOLDER).is_ok()
+}
+
+/// Kills the readers that have inherited the device, with all that they have started. Whoever should have is dead, or stopped.
+fn end_heirs(root: &fs::File, device: Device, alive: &Path) -> io::Result<()> {
+    let Ok(alive) = alive.symlink_metadata() else { return Ok(()) };
+    let mut heirs = Stopped::default();
+    heirs.add_all(|process| lineage(process).any(|it| as_its_owner(&it, |it| has_inherited(it, &alive))))?;
+    if heirs.is_empty() {
+        return Ok(());
+    }
+    // Their deaths may close the device.
+    let insiders = insiders(device);
+    heirs.add_all(|process| as_its_owner(process, &insiders))?;
+    if !heirs.kill_within(FOR_THEIR_CLIENTS) {
+        // One whose call the gate had read cannot die until that fails. This fails it, and leaves the busy mount.
+        _ = unmount(path_of(root), UnmountFlags::FORCE);
+    }
+    Ok(())
 }
 
 fn is_a_gate((major, minor): Device) -> bool {
@@ -57,16 +81,18 @@ fn is_a_gate((major, minor): Device) -> bool {
 
 fn stop_all(device: Device) -> io::Result<Stopped> {
     let (mut stopped, insiders) = (Stopped::default(), insiders(device));
-    stopped.add_all(|process| {
-        let Ok(descriptors) = process.join("fd").metadata() else { return false };
-        // Only their owner may list them.
-        let user = setfsuid(descriptors.uid().into());
-        let is_inside = insiders(process);
-        setfsuid(user);
-        is_inside
-    })?;
+    stopped.add_all(|process| as_its_owner(process, &insiders))?;
     if !stopped.is_empty() {
         thread::sleep(FOR_THEIR_CLIENTS);
     }
     Ok(stopped)
+}
+
+/// Only its owner may list a process's descriptors.
+fn as_its_owner(process: &Path, test: impl Fn(&Path) -> bool) -> bool {
+    let Ok(descriptors) = process.join("fd").metadata() else { return false };
+    let user = setfsuid(descriptors.uid().into());
+    let passes = test(process);
+    setfsuid(user);
+    passes
 }

@@ -31,6 +31,9 @@ class Guard:
         if early and timeout is not None:
             version._deadline = time.monotonic() + timeout
         found = self._watch(ready["gate"], timeout) if ready.get("gate") else None
+        if ready.get("spread") and found == GATED and not self._holds_device:
+            self.close()
+            found = f"{UNHELD}; or raise --ram-size until it fits"
         if ready.get("spread") and found != GATED:
             cause = found or ready.get("no_gate") or UNSEEN
             raise Error(f"{version.ref} lies in two tiers, and can be read only through a gate, but {cause}")
@@ -69,8 +72,7 @@ class Guard:
             found = verdict(self._version._folder, timeout)
             # A frozen program's `executable` is no Python.
             if found == GATED and sys.executable and not hasattr(sys, "frozen"):
-                device = hold_device(fifo)
-                held = [stack.enter_context(device).fileno()] if device else []
+                held = hold_device(fifo)
                 self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name, held)
                 self._holds_device = bool(held)
             return found

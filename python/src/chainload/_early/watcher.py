@@ -24,7 +24,7 @@ from .._gate import is_bypassed, may_wait_in
 from .._keeper_main import Heirs, kill
 from .._version import Version
 from .badge import CLOSED, Badge
-from .device import end_all_inside
+from .device import end_all_inside, let_go
 
 LOOK_SECONDS = 0.1
 # The gate answers all but a late file's `open` in microseconds.
@@ -38,8 +38,8 @@ class Watcher:
     """It ends by itself with the reader and its forks, or once they no longer depend on the gate."""
 
     def __init__(self, version: Version, fifo: int, copy: str, held: list[int]) -> None:
-        """`copy` names the FIFO's folder, and so the gate's mount point. `held` has the gate's device."""
-        self._reader = os.getpid()
+        """`copy` names the FIFO's folder, and so the gate's mount point. It takes over `held`."""
+        self._reader, self._held, device = os.getpid(), {it: os.fstat(it) for it in held}, held[:1]
         become_killable()
         # Every fork has this mapping, also a daemon that has left its parent and closed all descriptors.
         self._name = f"chainload-reader-{uuid.uuid4()}"
@@ -49,7 +49,7 @@ class Watcher:
             self._badges = [Badge(badge.fileno())]
             words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
             words += [
-                json.dumps([version._part, version._deadline, _heirs.from_now_on(), held]),
+                json.dumps([version._part, version._deadline, _heirs.from_now_on(), device]),
                 copy,
                 *_mounts_of(copy),
             ]
@@ -57,7 +57,7 @@ class Watcher:
                 [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
                 stdin=fifo,
                 stdout=badge,
-                pass_fds=held,
+                pass_fds=device,
                 cwd="/",
                 start_new_session=True,
             )
@@ -69,9 +69,17 @@ class Watcher:
         except IndexError:
             return
         badge.give_up(is_opener=os.getpid() == self._reader)
-        if os.getpid() == self._reader and not _Readers(self._reader, self._name).forks():
+        is_last = os.getpid() == self._reader and not _Readers(self._reader, self._name).forks()
+        if is_last:
             self._process.kill()
             self._process.wait()
+        for descriptor, identity in self._held.items():
+            with suppress(OSError):
+                # The program may have closed it, and have another file at that number.
+                if os.path.samestat(os.fstat(descriptor), identity):
+                    if is_last:
+                        let_go(descriptor)
+                    os.close(descriptor)
 
 
 class _Readers:
@@ -131,9 +139,8 @@ def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *d
         if held and select.select([0], [], [], 0)[0] and not is_bypassed(0):
             end_all_inside(copy, gate & _mounts_of(copy))
     finally:
-        # An exit would not close it while our other thread waits in the dead gate.
         for device in held:
-            os.close(device)
+            let_go(device)
 
 
 def _watch_gate(readers: _Readers, ref: str, copy: str, gate: set[int], failures: list[Error]) -> None:

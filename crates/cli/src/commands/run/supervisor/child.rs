@@ -166,6 +166,10 @@ impl Child {
         }
     }
 
+    pub fn stand_in_for_keeper(&mut self, kill: impl FnOnce()) {
+        self.keeper.stand_in(kill);
+    }
+
     pub fn signal(&self, number: i32) {
         self.keeper.signal(number);
     }

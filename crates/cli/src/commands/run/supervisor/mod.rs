@@ -130,7 +130,10 @@ fn stop(child: &mut Child, descendants: &Descendants) {
         // Without /proc, the command itself is all that can be found.
         descendants.signal(signal).unwrap_or_else(|_| child.signal(signal.as_raw()));
     };
-    let remain = |child: &Child| descendants.remain().unwrap_or(!child.has_ended());
+    let remain = |child: &mut Child| {
+        child.stand_in_for_keeper(|| _ = descendants.kill());
+        descendants.remain().unwrap_or(!child.has_ended())
+    };
     signal_all(child, Signal::TERM);
     let kill_at = Instant::now() + GRACE;
     while remain(child) && Instant::now() < kill_at {

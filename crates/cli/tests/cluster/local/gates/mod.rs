@@ -1,6 +1,7 @@
 //! Real gates, on real mounts. A model's weights stay in storage until the test lets them go.
 
 mod deaths;
+mod heirs;
 mod parts;
 mod programs;
 mod room;

@@ -52,6 +52,18 @@ fn a_run_that_cannot_hold_the_gates_device_says_so_and_waits_for_the_whole_versi
     Ok(())
 }
 
+#[test]
+fn one_that_cannot_hold_it_is_refused_a_spread_version() -> Result<()> {
+    let Some(rig) = Rig::new(&[&SPREAD[..], &["--socket-mode=666"]].concat())? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    for flags in [&[][..], &["--early"]] {
+        assert_eq!(rig.shell(&AS_A_STRANGER, flags)?.end()?, 1);
+        assert!(rig.notes().contains("raise --ram-size"), "{}", rig.notes());
+    }
+    assert_eq!(early_as_a_stranger(&rig)?.ask(SAME)?, "same");
+    Ok(())
+}
+
 /// It starts early since the gate is in its container too.
 #[test]
 fn as_process_1_run_ends_all_that_its_command_started_at_the_timeout() -> Result<()> {

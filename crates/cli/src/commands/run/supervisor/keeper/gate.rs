@@ -1,39 +1,51 @@
 //! Makes the calls into a dead gate wait, where they would fail, until its readers have been killed.
 //!
-//! That takes [a copy of the gate's device](copy_device), which only root can get. Whoever has one must
-//! make no call into a gate, since it would wait for itself.
+//! That takes [the gate's device](SealedDevice), which only root can get. `run`, its keeper and the command all have it.
 
 use std::{
     fs::File,
-    io::{IoSlice, Read},
-    mem::MaybeUninit,
+    io::{self, Read},
     os::{
-        fd::{AsFd, OwnedFd},
-        unix::{fs::MetadataExt, net::UnixStream},
+        fd::{AsFd, AsRawFd, RawFd},
+        unix::fs::MetadataExt,
     },
     path::PathBuf,
 };
 
-use chainload_client::{
-    Check,
-    device::{copy_device, may_copy_device},
-};
-use rustix::{
-    cmsg_space,
-    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
-};
+use chainload_client::{Check, device::SealedDevice};
+use rustix::fs::{Mode, OFlags};
 
+use crate::commands::run::hand_down;
+
+/// Dropping it lets go of the device for all three.
 pub struct Gate {
     alive: File,
     mount: (PathBuf, (u32, u32)),
-    /// Where its device is [parked](park).
-    _device: UnixStream,
+    device: SealedDevice,
 }
 
 impl Gate {
     pub fn of(lease: &Check) -> Option<Self> {
-        let alive = lease.gates_sign_of_life().filter(|_| may_copy_device())?.try_clone().ok()?;
-        Some(Self { _device: park(copy_device(&alive)?)?, mount: lease.gates_mount()?, alive })
+        Self::with(lease, SealedDevice::of(lease.gates_sign_of_life()?)?)
+    }
+
+    pub fn with(lease: &Check, device: SealedDevice) -> Option<Self> {
+        Some(Self {
+            alive: lease.gates_sign_of_life()?.try_clone().ok()?,
+            mount: lease.gates_mount()?,
+            device,
+        })
+    }
+
+    pub fn number(&self) -> RawFd {
+        self.device.as_fd().as_raw_fd()
+    }
+
+    /// With the mark by which the agent [finds those who have it](chainload_paths::gate::has_inherited).
+    pub fn hand_down(&self) -> io::Result<()> {
+        let alive = format!("/proc/self/fd/{}", self.alive.as_raw_fd());
+        hand_down(rustix::fs::open(alive, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+        hand_down(&self.device)
     }
 
     pub fn has_died(&self) -> bool {
@@ -49,13 +61,4 @@ impl Drop for Gate {
             _ = chainload_gate::end_all_inside(&self.mount.0, self.mount.1);
         }
     }
-}
-
-/// Leaves it in a message that is never read. Whoever looks for gates by their `/dev/fuse`, as `fuser` does, must not find us.
-fn park(device: OwnedFd) -> Option<UnixStream> {
-    let ((sender, receiver), devices) = (UnixStream::pair().ok()?, [device.as_fd()]);
-    let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&devices));
-    sendmsg(sender, &[IoSlice::new(&[0])], &mut control, SendFlags::empty()).ok().map(|_| receiver)
 }

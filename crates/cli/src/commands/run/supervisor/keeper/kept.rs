@@ -1,6 +1,9 @@
 //! One lease, as its keeper holds it.
 
-use std::{fs::File, os::fd::AsRawFd};
+use std::{
+    fs::File,
+    os::fd::{AsRawFd, OwnedFd},
+};
 
 use chainload_cache::keeper_locks;
 use chainload_client::{Check, CheckOrder, Error};
@@ -14,10 +17,10 @@ pub struct Kept {
 }
 
 impl Kept {
-    pub fn new(lock: File, order: &CheckOrder) -> Self {
+    pub fn new(lock: File, order: &CheckOrder, device: Option<File>) -> Self {
         let check = order.accept();
         keeper_locks::take(&lock);
-        Self { lock, gate: Gate::of(&check), check }
+        Self { lock, gate: device.and_then(|it| Gate::with(&check, OwnedFd::from(it).into())), check }
     }
 
     /// Its descriptor, which is the same in `run`.

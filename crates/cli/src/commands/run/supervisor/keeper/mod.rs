@@ -29,6 +29,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::gate::Gate;
 use super::helper::{ECHO, Image, Line, PATIENCE};
 use crate::commands::run::held::{Held, Release};
 
@@ -49,7 +50,8 @@ const GATE_LOST: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Orders {
-    leases: Vec<(RawFd, CheckOrder)>,
+    /// Each with its gate's device.
+    leases: Vec<(RawFd, CheckOrder, Option<RawFd>)>,
     release: Option<(RawFd, String)>,
 }
 
@@ -57,6 +59,8 @@ pub struct Keeper {
     pid: Pid,
     /// `None` once it has ended.
     line: Option<Line>,
+    /// For when it is killed. Until then they are its to let go of.
+    gates: Vec<Gate>,
 }
 
 pub enum News {
@@ -79,14 +83,17 @@ impl Keeper {
         held: &Held,
         prepare: impl FnMut() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let orders = Orders {
-            leases: held.leases.iter().map(|it| (it.as_fd().as_raw_fd(), it.check_order())).collect(),
-            release: held.release.as_ref().map(Release::order),
-        };
+        let gates = Vec::from_iter(held.leases.iter().map(|it| Gate::of(&it.check_order().accept())));
+        gates.iter().flatten().try_for_each(Gate::hand_down)?;
+        let leases = held.leases.iter().zip(&gates).map(|(lease, gate)| {
+            (lease.as_fd().as_raw_fd(), lease.check_order(), gate.as_ref().map(Gate::number))
+        });
+        let orders = Orders { leases: leases.collect(), release: held.release.as_ref().map(Release::order) };
         let image = Image::new(NAME, (ORDERS, &serde_json::to_string(&orders)?))?;
         let (line, theirs) = Line::pair()?;
         let ours = line.try_clone()?;
-        let handed = Vec::from_iter(orders.leases.iter().map(|it| it.0).chain(orders.release.map(|it| it.0)));
+        let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
+        let handed = Vec::from_iter(handed.chain([orders.release.map(|it| it.0)]).flatten());
         let divide = move || {
             let keeper = getpid();
             // SAFETY: this process has one thread, and both go on to make only system calls.
@@ -104,7 +111,19 @@ impl Keeper {
         };
         // SAFETY: `divide` neither allocates nor locks.
         let keeper = unsafe { command.pre_exec(divide).pre_exec(prepare) }.spawn()?;
-        Ok(Self { pid: Pid::from_child(&keeper), line: Some(line) })
+        Ok(Self {
+            pid: Pid::from_child(&keeper),
+            line: Some(line),
+            gates: gates.into_iter().flatten().collect(),
+        })
+    }
+
+    /// If it has ended and a gate has died, does its work: `kill`, and then lets go of the device.
+    pub fn stand_in(&mut self, kill: impl FnOnce()) {
+        if self.line.is_none() && self.gates.iter().any(Gate::has_died) {
+            kill();
+            self.gates.retain(|it| !it.has_died());
+        }
     }
 
     /// [`Self::hear`] is due when this can be read.
@@ -132,7 +151,9 @@ impl Keeper {
     }
 
     /// If the command has left nothing, its leases have ended when this returns.
-    pub fn leave(self) {
+    pub fn leave(mut self) {
+        // What the command has left still needs the devices.
+        std::mem::forget(std::mem::take(&mut self.gates));
         self.tell(ECHO, 0);
         let deadline = Instant::now() + PATIENCE;
         while self.line.is_some() {

@@ -52,11 +52,13 @@ pub fn serve(line: Line) -> io::Result<()> {
     let Orders { leases, release } = serde_json::from_str(&env::var(ORDERS).unwrap_or_default())?;
     let locks = leases.iter().map(|it| inherited::take(it.0).ok_or(io::ErrorKind::NotFound));
     let locks = locks.collect::<Result<Vec<_>, _>>()?;
+    let devices = Vec::from_iter(leases.iter().map(|it| it.2.and_then(inherited::take)));
     let release =
         release.and_then(|(socket, word)| Some(Release::adopt(inherited::take(socket)?.into(), word)));
     // Before the record locks are taken, which any close of their files would end.
     let _inherited_leases = inherited::close_all_but_leases();
-    let leases = Vec::from_iter(locks.into_iter().zip(&leases).map(|(lock, it)| Kept::new(lock, &it.1)));
+    let keep = |((lock, device), it): (_, &(_, _, _))| Kept::new(lock, &it.1, device);
+    let leases = Vec::from_iter(locks.into_iter().zip(devices).zip(&leases).map(keep));
     let runs_group = getpgrp();
     leave(runs_group)?;
     _ = env::set_current_dir("/");

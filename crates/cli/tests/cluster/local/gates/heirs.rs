@@ -1,0 +1,66 @@
+//! What a command has started keeps its lease when `run` and its keeper are killed, so it must keep the gate's device too.
+
+use super::{deaths::await_outcome, *};
+
+/// A worker that waits for a late file, and one that keeps listing it. Returns `run`, its keeper and those two.
+fn start_workers(shell: &mut Shell) -> Result<[u32; 4]> {
+    let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
+    let asker =
+        shell.ask("{ while set -- $M/*.bin; [ -e $1 ]; do :; done; true >absent; } & echo $!")?.parse()?;
+    Ok([shell.run.0.id(), shell.ask("echo $PPID")?.parse()?, waiter, asker])
+}
+
+fn are_gone(pids: &[u32]) -> Result<()> {
+    let has_files = |pid| fs::read_dir(format!("/proc/{pid}/fd")).is_ok_and(|mut it| it.next().is_some());
+    wait_until("they have gone", || !pids.iter().any(has_files))
+}
+
+#[test]
+fn no_call_fails_though_the_gate_run_its_keeper_and_the_agent_are_all_killed() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])?.filter(|_| chainload_abilities::can_trace()) else {
+            return Ok(());
+        };
+        let (mut shell, gate, absent) = (rig.early()?, rig.gate()?, rig.host.path("absent"));
+        let [run, keeper, waiter, asker] = start_workers(&mut shell)?;
+        rig.agent = None;
+        signal(run, Signal::STOP)?;
+        [keeper, run].into_iter().try_for_each(|pid| signal(pid, Signal::KILL))?;
+        are_gone(&[keeper, run]).and_then(|()| kill(&gate))?;
+        [waiter, asker].into_iter().try_for_each(|pid| await_outcome(pid, &absent))?;
+        rig.start_agent().and_then(|()| are_gone(&[waiter, asker]))?;
+        assert!(!absent.exists(), "{kind}");
+        rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn run_ends_them_with_no_agent_if_its_keeper_dies_with_the_gate() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    let (mut shell, gate, absent) = (rig.early()?, rig.gate()?, rig.host.path("absent"));
+    let [run, keeper, waiter, asker] = start_workers(&mut shell)?;
+    rig.agent = None;
+    signal(run, Signal::STOP).and_then(|()| signal(keeper, Signal::KILL))?;
+    are_gone(&[keeper]).and_then(|()| kill(&gate))?;
+    [waiter, asker].into_iter().try_for_each(|pid| await_outcome(pid, &absent))?;
+    signal(run, Signal::CONT).and_then(|()| are_gone(&[waiter, asker]))?;
+    assert_eq!((shell.run.exit_code()?, absent.exists()), (1, false));
+    Ok(())
+}
+
+/// Beneath the mount lie only the files that have arrived.
+#[test]
+fn the_agent_ends_them_before_it_unmounts_a_dead_gate_whose_holders_are_stopped() -> Result<()> {
+    let Some(rig) = Rig::new(&[])?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    let mut shell = rig.early()?;
+    let [run, keeper, ..] = start_workers(&mut shell)?;
+    let idler = shell.ask("sleep 300 & echo $!")?;
+    [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+    kill(&rig.gate()?)?;
+    let noticed = wait_until("the agent has noticed", || rig.host.log().contains("a gate has died"));
+    let lives = fs::read_link(format!("/proc/{idler}/exe")).is_ok();
+    [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::CONT)).and(noticed)?;
+    assert_eq!((lives, shell.run.exit_code()?, rig.host.path("absent").exists()), (false, 1, false));
+    Ok(())
+}
