@@ -102,10 +102,18 @@ def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
     def has_landed(name):
         """Reads from outside, so it also sees what a killed `run` has left, and then starts another."""
         nonlocal engine
+        is_doomed = (victim, fatal_step) == ("run", "wait") and not killed.is_set()
         if engine.poll() == -signal.SIGKILL and victim == "run":
             engine = start()
-        if seen or folder.exists():
+        if proxy.pids.get("wait") == engine.pid and not is_doomed:
             check(folder, truth, seen)
+            return name in seen
+        # With no lease the gate may end at any time. What opens must still be right.
+        for file, content in FILES.items():
+            with suppress(OSError):
+                if opens_at_once(folder / file):
+                    assert (folder / file).read_bytes() == content
+                    seen.add(file)
         return name in seen
 
     proxy, seen = Proxy(cluster.dir / "proxy", agent, on_step), set()
