@@ -10,7 +10,9 @@ Only the senior agent did, and any answer that differed counted as a move. A sen
 - Passing the job on when the senior fails does nothing about a store that lags without an error.
 - Ordering by the moves' dates would survive a restored store, but a mover with a slow clock would be ignored. After a restore, the operator applies a file without the tag.
 - Tags of 0.3.0 all have the number 0, so they are followed from their first move by this release.
-- Unsolved: a node that mounts another store, which has the same tag with more moves, raises the fleet to that store's version.
+- A node that mounted another store, whose tag had more moves, raised the fleet to that store's version. Now the record keeps the move's date too, and only a store whose history has that very move may raise it, or `apply` it.
+  An id for each store would be copied with it, and would need a write to stores that exist. A copy that is taken after the fleet's last move and then tagged is byte for byte what the real store would be after that `tag`, so nobody can tell them apart.
+  A source's URL and a tag of 0.3.0 have no dated moves, and still go by number alone.
 
 A moved tag also used to jump to the top of the file's order. It now keeps its place.
 

@@ -27,6 +27,28 @@ One node that an autoscaler had removed made `prefetch` wait 60 s and fail. Five
 - **A shared directory goes by renewals between machines, and by locks within one.** Many cluster file systems are mounted with local locks, where every other machine would look dead. No real one has been tried.
 - **An agent also goes by its driver's last report.** We first repaired only when a report changed. A restore within 50 ms of a write then left the report as it was, and the write was never put back: 22 runs of 48 on a busy machine.
 
+## A refusal is final
+
+An `evict --fleet` that a pin refused stayed due, and deleted the copy at the next `unpin`, however much later. An outside checker found it. A refused `pin` or `unpin` could act later in the same way.
+
+- **Chosen:** an order is over once the node has obeyed it or answered for it. The refusal is in the state folder before it is sent, or else the answer is "unsure". The price is that an operator repeats `evict` after stopping the last reader.
+- Ending the order in the record would excuse absent nodes too, and takes a second write that can fail.
+- One try for every order would make "obeys on return" false for a node that returns under a lease, and a new node could not pin what it is still staging.
+
+## Numbers, not clocks
+
+A local act was stamped with the node's date, so a clock that was two days ahead hid two days of orders. Now a `pin` or `unpin` raises the record's numbers to its stamp, as a Lamport clock does, and later orders are numbered above it.
+A load takes no stamp while the node hears the record, since a write for each would burden a mass restart. The exception for orders that a peer asks about is gone.
+Dropping stamps altogether would let an order that returns after a restore undo a later pin.
+
+## What no design can know
+
+- **Two acts in one absence.** A node that is cut off sees the same messages whether its local act came before an order or after it. Only clocks differ between the two, so dates decide there.
+- **After a restore.** A node that missed a command, and finds a backup from before it, sees just what it would see had the command never been given. Waiting for a witness would stop every fleet in which a node has gone for good.
+- **One address and one secret.** An agent that finds an unknown record there sees just what it would see had its own registry been emptied, and begun again by a new agent. Refusing to merge would lose confirmed commands in that case.
+
+In each, the worst is a wrong pin or a cached copy too many or too few. Orders go through the local `evict`, which spares leases, and the record never writes to the store. `gc` frees only what has been unneeded for a whole grace.
+
 ## Details as of 0.4.0
 
 Rare cases and exact figures that [the manual](../docs/concepts/registry.md) leaves out.
@@ -49,7 +71,6 @@ Then listings print what they have and exit with 1, `pin`, `unpin` and `evict` f
 - It is sealed with the cluster secret, so whoever can only write to the registry commands nobody. An agent with another secret has a record of its own beside it.
   Agents with no secret follow its rollouts, but carry out an order only while its command is running, so an absent node fails that command.
 - A node takes orders only from its own registry. So an agent of another fleet, or of a copy of this registry, commands nobody, even with the same secret.
-- A local `pin`, `unpin` or load is later than every order that the node had heard of, and than every one with an earlier date. So keep clocks in step: a node whose clock is ahead can miss an order that is given while it is absent, or soon after it was pinned without the registry.
 - A rollout's `--lifetime` is counted down by the running agents, so no clock need be right. Time in which none runs does not count, and each restart of all of them can add ten minutes.
 - It may take 1 MB, which is about 20,000 named nodes. One command takes 64 KiB of names, so name domains where you can.
 

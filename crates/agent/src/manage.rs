@@ -34,7 +34,7 @@ const PAUSES_FOR_ABANDONED_LOADS: [Duration; 8] = [Duration::from_millis(250); 8
 /// Leaves most of the time for which a peer awaits the outcome.
 const NAME_TIMEOUT: Duration = Duration::from_secs(8);
 /// A failure, so that any build can show it. Its words are part of the protocol.
-const OVERTAKEN: &str = "a later command overtook it; run it again if it is still meant";
+pub const OVERTAKEN: &str = "a later command overtook it; run it again if it is still meant";
 /// Each further try is owed to another's command that went through.
 const MAX_TRIES: usize = 10;
 

@@ -32,6 +32,13 @@ pub enum Outcome {
     NoAnswer,
 }
 
+impl Outcome {
+    pub fn is_obeyed(&self, action: Action) -> bool {
+        matches!(self, Self::Done | Self::DoneUntilReboot)
+            || (*self == Self::NotCached && action != Action::Pin)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// Of the nodes that are registered.
@@ -39,7 +46,7 @@ pub struct Report {
     /// Those that have left or vanished within the last ten minutes.
     #[serde(default)]
     pub absent: Vec<Member>,
-    /// Whether the nodes that have not obeyed will do so by themselves, once they can.
+    /// Whether the nodes that were not reached will obey by themselves. One that has refused will not.
     #[serde(default)]
     pub is_recorded: bool,
     /// Why this may have reached only part of the fleet.

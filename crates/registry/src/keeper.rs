@@ -70,6 +70,10 @@ impl Keeper {
         self.state.lock().replica.fleet()
     }
 
+    pub fn number_above(&self, number: u64) {
+        self.state.lock().replica.number_above(number);
+    }
+
     /// Never returns.
     pub async fn run(&self, reporter: &Reporter, state_dir: Option<PathBuf>) {
         tokio::join!(self.listen(reporter), self.repair(reporter), self.keep_saved(state_dir));

@@ -214,6 +214,11 @@ impl Registry {
         self.0.keeper.edit(plan).await
     }
 
+    /// Edits get higher numbers than this, once the registry has it: with this agent's next edit, or within seconds.
+    pub fn number_above(&self, number: u64) {
+        self.0.keeper.number_above(number)
+    }
+
     /// Returns once the state folder has all that has been heard of the record, or has failed to take it.
     pub async fn remember(&self) {
         self.0.keeper.remember().await

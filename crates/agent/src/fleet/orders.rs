@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::{
-    manage::Manager,
+    manage::{Manager, OVERTAKEN},
     wanted::{
         Wanted,
         duties::{Duty, Local, Obeyed},
@@ -51,7 +51,7 @@ pub struct Orders {
     /// That of the pins, so that what was obeyed is lost only with them.
     folder: Option<PathBuf>,
     obeyed: Mutex<Obeyed>,
-    /// A load or a call has changed what is obeyed.
+    /// A local act has changed what is obeyed.
     news: Notify,
     /// The last try at each version's duty of each kind. It is locked during a try.
     tries: tokio::sync::Mutex<HashMap<(Digest, Action), Try>>,
@@ -63,6 +63,7 @@ struct Try {
     number: u64,
     ended: Instant,
     outcome: Outcome,
+    is_over: bool,
 }
 
 impl Orders {
@@ -87,12 +88,13 @@ impl Orders {
 
     /// Never returns.
     pub async fn follow(&self) {
-        while !self.sync().await {
+        while !self.sync().await && !self.saved.try_lock().is_ok_and(|it| it.is_some()) {
             sleep(BETWEEN_LOOKS).await;
         }
         let (mut changes, mut wanted) = (self.registry.watch_wishes(), None);
         changes.mark_changed();
         loop {
+            self.registry.number_above(self.obeyed.lock().latest());
             if changes.has_changed().unwrap_or(false) {
                 wanted =
                     changes.borrow_and_update().as_ref().filter(|_| self.obeys_by_itself()).map(Wanted::of);
@@ -113,9 +115,11 @@ impl Orders {
                     break;
                 }
                 let last = tries.get(&(duty.model.digest, duty.action)).filter(|it| it.number == duty.number);
-                let rests = last.is_some_and(|it| it.ended.elapsed() < rest_after(&it.outcome));
+                // The listing shows when a lease or a pin has ended. It does not show when anything else has.
+                let last = last.filter(|it| !matches!(it.outcome, Outcome::Leased | Outcome::Pinned));
+                let rests = last.is_some_and(|it| it.ended.elapsed() < AFTER_A_FAILURE);
                 if is_possible(duty, copy) && !rests && !self.obeyed.lock().has(duty) {
-                    self.carry_out(duty, &mut tries).await;
+                    self.carry_out(duty, false, &mut tries).await;
                 }
             }
             self.sync().await;
@@ -144,28 +148,29 @@ impl Orders {
             _ = timeout(TIMEOUT, self.registry.read_wishes()).await;
         }
         if !has_it(&changes.borrow()) {
-            return Outcome::Failed("its registry is out of reach, or has no such order for it".into());
+            return Outcome::Unsure("its registry is out of reach, or has no such order for it".into());
         }
         tokio::join!(self.registry.remember(), self.sync());
         let mut tries = self.tries.lock().await;
         let wanted = changes.borrow().as_ref().map(Wanted::of).unwrap_or_default();
-        self.obeyed.lock().hear(&wanted);
-        self.obeyed.lock().handle_call(action, model.digest, number);
-        self.news.notify_one();
+        self.obeyed.lock().review(&wanted, &self.me);
         let duties = wanted.duties(&self.me);
         let duty = duties
             .iter()
             .find(|it| (it.model.digest, it.action) == (model.digest, action) && it.number >= number);
-        let overtaken =
-            || Outcome::Failed("a later command overtook it; run it again if it is still meant".into());
-        let Some(duty) = duty else { return overtaken() };
-        if self.obeyed.lock().has(duty) {
-            let last = tries
-                .get(&(model.digest, action))
-                .filter(|it| it.number == duty.number && is_final(action, &it.outcome));
-            return last.map_or_else(overtaken, |it| it.outcome.clone());
+        if let Some(duty) = duty.filter(|it| !self.obeyed.lock().has(it)) {
+            self.carry_out(duty, true, &mut tries).await;
         }
-        self.carry_out(duty, &mut tries).await
+        let last = tries.get(&(model.digest, action));
+        match last
+            .filter(|it| it.is_over && duty.is_some_and(|duty| duty.number == it.number))
+            .map(|it| &it.outcome)
+        {
+            None => Outcome::Failed(OVERTAKEN.into()),
+            Some(outcome) if outcome.is_obeyed(action) || self.sync().await => outcome.clone(),
+            Some(Outcome::Failed(cause) | Outcome::Unsure(cause)) => Outcome::Unsure(cause.clone()),
+            Some(_) => Outcome::Unsure("it refuses, but cannot remember that through a restart".into()),
+        }
     }
 
     /// Before a local `pin` or `unpin`, which overrides the orders so far.
@@ -173,24 +178,26 @@ impl Orders {
         if act == Local::Pin && self.cache.manifest(digest).is_none() {
             return;
         }
-        let is_current = self.registry.is_connected()
-            && matches!(timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await, Ok(Ok(_)));
+        let date = date();
+        self.registry.number_above(date);
+        if self.registry.is_connected() {
+            _ = timeout(LOCAL_TIMEOUT, self.registry.edit(|_| ())).await;
+        }
         let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of);
         wanted.inspect(|it| self.obeyed.lock().hear(it));
-        if !is_current {
-            self.obeyed.lock().assume_heard(digest, date());
-        }
-        self.obeyed.lock().handle_local(act, digest, date());
+        self.obeyed.lock().handle_local(act, digest, date);
         self.sync().await;
     }
 
     /// A reader's load overrides the evictions so far, unless one is waiting here. It does not wait for the disk.
     pub fn note_load(&self, digest: Digest) {
-        self.obeyed.lock().handle_local(Local::Load, digest, date());
+        // A date costs a write to the record, and a node that hears every order needs none.
+        let is_in_touch = self.registry.is_connected() && self.registry.watch_wishes().borrow().is_some();
+        self.obeyed.lock().handle_local(Local::Load, digest, if is_in_touch { 0 } else { date() });
         self.news.notify_one();
     }
 
-    async fn carry_out(&self, duty: &Duty, tries: &mut HashMap<(Digest, Action), Try>) -> Outcome {
+    async fn carry_out(&self, duty: &Duty, is_told: bool, tries: &mut HashMap<(Digest, Action), Try>) {
         let given = Instant::now();
         let mut outcome = self.act(duty.action, &duty.model, given).await;
         if outcome == Outcome::Loading {
@@ -199,13 +206,10 @@ impl Orders {
                 outcome = self.act(duty.action, &duty.model, given).await;
             }
         }
-        let last = Try { number: duty.number, ended: Instant::now(), outcome: outcome.clone() };
+        let is_over = self.obeyed.lock().handle_outcome(duty, &outcome, is_told);
+        let last = Try { number: duty.number, ended: Instant::now(), outcome, is_over };
         tries.insert((duty.model.digest, duty.action), last);
-        if is_final(duty.action, &outcome) {
-            self.obeyed.lock().handle_done(duty);
-            self.sync().await;
-        }
-        outcome
+        self.sync().await;
     }
 
     /// It yields to whatever has been wished on this node since it was `given`.
@@ -221,15 +225,15 @@ impl Orders {
         }
     }
 
-    /// Reads what was obeyed before a restart, and writes what has been since. Returns whether the former is known.
-    /// If a write fails, those orders are carried out again after a restart.
+    /// Reads what was obeyed before a restart, and writes what has been since. Returns whether the folder has it all.
+    /// If not, those orders are carried out again after a restart.
     async fn sync(&self) -> bool {
         let Some(dir) = self.folder.clone() else { return true };
         let sync = async {
             let mut saved = self.saved.clone().lock_owned().await;
             // The folder may be away, or another agent's.
             if self.cache.manage().pins_trouble().is_some() {
-                return saved.is_some();
+                return false;
             }
             if saved.is_none() {
                 let dir = dir.clone();
@@ -248,6 +252,7 @@ impl Orders {
                 };
                 if let Ok(Err(error)) = tokio::spawn(write).await {
                     tracing::warn!(%error, "cannot remember which fleet commands were carried out");
+                    return false;
                 }
             }
             true
@@ -267,17 +272,4 @@ fn is_possible(duty: &Duty, copy: Option<&VersionStatus>) -> bool {
         Action::Unpin => true,
         Action::Evict | Action::EvictDryRun => copy.is_none_or(|it| !it.leased && !it.pinned && !it.loading),
     }
-}
-
-fn is_final(action: Action, outcome: &Outcome) -> bool {
-    match outcome {
-        Outcome::Done | Outcome::DoneUntilReboot => true,
-        Outcome::NotCached => action != Action::Pin,
-        _ => false,
-    }
-}
-
-/// The listing shows when a lease or a pin has ended. It does not show when anything else has.
-fn rest_after(outcome: &Outcome) -> Duration {
-    if matches!(outcome, Outcome::Leased | Outcome::Pinned) { Duration::ZERO } else { AFTER_A_FAILURE }
 }

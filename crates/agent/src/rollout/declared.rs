@@ -9,6 +9,7 @@ use chainload_client::{
     AnyRef, Refusal, RefusalKind,
     status::{Declaration, Rollout},
 };
+use chainload_registry::Wishes;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
@@ -27,10 +28,10 @@ impl Rollouts {
         for Declaration { name, mut model, only, tier, targets, pin } in models {
             if is_movable(&name) {
                 let seen = self
-                    .look_at(&name)
+                    .look_at(&name, &self.registry.read_wishes().await.unwrap_or_default())
                     .await
                     .map_err(|it| crate::refusal(&self.me, RefusalKind::Failed, &model, it))?;
-                model = tags.entry(name.clone()).or_insert(seen).1.clone();
+                model = tags.entry(name.clone()).or_insert(seen).model.clone();
             }
             let (wish, ..) = self.check_wish(model, only, tier, targets).await?;
             if let Some(trouble) = self.check_published(&wish.model).await? {
@@ -44,8 +45,8 @@ impl Rollouts {
             Refusal::new(crate::kind_of(&error), format_args!("apply needs the registry, but {error}"))
         })?;
         declared.map_err(|tag| {
-            let cause = "the fleet has seen a later move of it than this node's store has; use another node, or if the \
-                         store has been restored, first apply a file without it";
+            let cause = "the fleet follows a later move of it, or one in another store; use another node, or if the store has \
+                         been restored or replaced, first apply a file without it";
             Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {cause}", self.me.node))
         })
     }
@@ -71,18 +72,31 @@ impl Rollouts {
     async fn follow_tag(&self, tag: &str) -> anyhow::Result<()> {
         // First, so that a move in between does not make the store seem behind.
         let wishes = self.registry.watch_wishes().borrow().clone().unwrap_or_default();
-        let seen = self.look_at(tag).await?;
-        anyhow::ensure!(!wanted::is_behind(tag, &seen, &wishes), "this node's store lacks its latest move");
-        if wanted::is_ahead(tag, &seen, &wishes) {
-            self.registry.edit(|edit| wanted::move_tag(edit, tag, seen.clone())).await?;
-            info!(%tag, model = %seen.1.short(), "a declared tag has moved");
+        let seen = self.look_at(tag, &wishes).await?;
+        anyhow::ensure!(
+            seen.continues(tag, &wishes),
+            "this node's store lacks the move that the fleet follows"
+        );
+        if wanted::last_move(tag, &wishes).is_some_and(|it| seen.in_store > it) {
+            self.registry.edit(|edit| wanted::move_tag(edit, tag, &seen)).await?;
+            info!(%tag, model = %seen.model.short(), "a declared tag has moved");
         }
         Ok(())
     }
 
-    async fn look_at(&self, tag: &str) -> anyhow::Result<Sighting> {
-        let seen = timeout(LOOKUP_TIMEOUT, self.store.last_move(tag)).await;
-        Ok(seen.map_err(|_| anyhow::anyhow!("the store does not answer"))??)
+    async fn look_at(&self, name: &str, wishes: &Wishes) -> anyhow::Result<Sighting> {
+        let look = async {
+            let ((in_store, model), mut history) = (self.store.last_move(name).await?, Vec::new());
+            if let (Ok(tag), 1..) = (name.parse(), in_store) {
+                // As far back as the fleet's move, even if one more is made meanwhile.
+                let most = in_store.saturating_sub(wanted::last_move(name, wishes).unwrap_or(in_store)) + 2;
+                let moves = self.store.history(&tag, most as usize).await?.into_iter();
+                history.extend(moves.filter_map(|it| Some((it.model?, it.unix_seconds))));
+                anyhow::ensure!(history.iter().any(|it| it.0 == model), "it is being moved; try again");
+            }
+            Ok(Sighting { in_store, model, history })
+        };
+        timeout(LOOKUP_TIMEOUT, look).await.map_err(|_| anyhow::anyhow!("the store does not answer"))?
     }
 }
 

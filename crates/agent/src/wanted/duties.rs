@@ -1,17 +1,17 @@
 //! Which orders a node has yet to carry out. No I/O.
 //!
-//! For a version's pin, and for its copy, only the newest order that concerns the node counts. The node carries it out
-//! once, as soon as it can. So a withdrawal ends no lease and refuses no load, and a later local command stands.
+//! For a version's pin, and for its copy, only the newest order that concerns the node counts. It is over once the node
+//! has obeyed it or answered for it, so a refusal is as final as a success. Until then the node obeys as soon as it can.
 //!
-//! One rule says what is later. A local `pin`, `unpin` or load comes after every order for its version that the node had
-//! heard of, whatever its targets, and after every order with an earlier date. An order that a peer asks about
-//! sets that date aside, so a wrong clock makes no node disobey that has kept in touch with the registry.
+//! A local `pin`, `unpin` or load comes after every order for its version that the node had heard of, whatever its
+//! targets, and after every order numbered below its date. The node raises the record's numbers to that date, so an
+//! order that is given afterwards is later whatever the clocks say.
 
 use std::collections::{BTreeMap, HashSet};
 
 use chainload_client::{
     ModelRef,
-    command::Action,
+    command::{Action, Outcome},
     status::{Member, Rollout},
 };
 use chainload_model::Digest;
@@ -127,12 +127,6 @@ impl Obeyed {
         }
     }
 
-    /// For a command that could not read the record. A call about an order may be on its way, and outlive its client.
-    pub fn assume_heard(&mut self, digest: Digest, date: u64) {
-        let done = self.entry(digest);
-        done.heard = done.heard.max(date);
-    }
-
     /// Takes in the record as it is now, and returns what is left to do.
     pub fn review(&mut self, wanted: &Wanted, me: &Member) -> Vec<Duty> {
         self.hear(wanted);
@@ -151,10 +145,15 @@ impl Obeyed {
         duties
     }
 
-    pub fn handle_done(&mut self, duty: &Duty) {
-        let done = self.entry(duty.model.digest);
-        done.mark(duty.action).raise(duty.number, 0);
-        done.is_leaving &= duty.action != Action::Evict;
+    /// Returns whether the order is over. `is_told` if the command that gave it gets this outcome.
+    pub fn handle_outcome(&mut self, duty: &Duty, outcome: &Outcome, is_told: bool) -> bool {
+        let is_over = is_told || outcome.is_obeyed(duty.action);
+        if is_over {
+            let done = self.entry(duty.model.digest);
+            done.mark(duty.action).raise(duty.number, 0);
+            done.is_leaving &= duty.action != Action::Evict;
+        }
+        is_over
     }
 
     pub fn handle_local(&mut self, act: Local, digest: Digest, date: u64) {
@@ -169,14 +168,9 @@ impl Obeyed {
         self.make_room();
     }
 
-    /// A peer asks about this order, so it is new: later than all that was done before we heard of it.
-    pub fn handle_call(&mut self, action: Action, digest: Digest, number: u64) {
-        let done = self.entry(digest);
-        let mark = done.mark(action);
-        if mark.number < number {
-            mark.date = mark.date.min(number);
-            done.is_leaving |= action == Action::Evict;
-        }
+    /// New orders must be numbered above this.
+    pub fn latest(&self) -> u64 {
+        self.versions.values().fold(self.floor, |latest, it| latest.max(it.pin.date).max(it.copy.date))
     }
 
     fn of(&self, digest: &Digest) -> Done {

@@ -62,6 +62,9 @@ struct Moved {
     number: u64,
     /// The store's own number for the move.
     in_store: u64,
+    /// The store's date for it. With the version, it tells one store's move from another's.
+    #[serde(default)]
+    since: Option<u64>,
 }
 
 impl Moved {
@@ -74,8 +77,30 @@ impl Moved {
     }
 }
 
-/// What one node's store says of a tag: the number of its last move, and its version.
-pub type Sighting = (u64, ModelRef);
+/// What one node's store says of a tag.
+#[derive(Clone)]
+pub struct Sighting {
+    /// The number of its last move.
+    pub in_store: u64,
+    pub model: ModelRef,
+    /// What it has named and since when, newest first. Empty for a source's URL, or a tag of 0.3.0.
+    pub history: Vec<(ModelRef, u64)>,
+}
+
+impl Sighting {
+    /// Whether that store has the fleet's last move. If not, it lags, or is another store.
+    pub fn continues(&self, name: &str, wishes: &Wishes) -> bool {
+        Moved::of(name, wishes).is_none_or(|last| {
+            self.in_store >= last.in_store
+                && last.since.is_none_or(|it| self.history.contains(&(last.model, it)))
+        })
+    }
+
+    fn moved(&self, number: u64) -> Moved {
+        let since = self.history.iter().find(|it| it.0 == self.model).map(|it| it.1);
+        Moved { model: self.model.clone(), number, in_store: self.in_store, since }
+    }
+}
 
 impl Wanted {
     /// What does not parse is passed over.
@@ -131,39 +156,34 @@ pub fn start(edit: &mut Edit, wish: &Rollout, lifetime: Duration, may_replace: b
     Some(started)
 }
 
-/// Replaces all that was declared. Does nothing, and fails with a tag's name, if the fleet has seen a later move of it.
+/// Replaces all that was declared. Does nothing, and fails with a tag's name, if its store lacks the fleet's last move.
 pub fn declare(
     edit: &mut Edit,
     rollouts: &[Rollout],
     tags: &BTreeMap<String, Sighting>,
 ) -> Result<Vec<Rollout>, String> {
-    if let Some((name, _)) = tags.iter().find(|(name, seen)| is_behind(name, seen, &edit.wishes)) {
+    if let Some((name, _)) = tags.iter().find(|(name, seen)| !seen.continues(name, &edit.wishes)) {
         return Err(name.clone());
     }
     let earlier = Vec::from_iter(edit.wishes.keys().filter(|it| it.starts_with("tag/")).cloned());
     earlier.into_iter().for_each(|key| edit.end(key));
-    for (name, (in_store, model)) in tags.clone() {
-        Moved { model, number: edit.number, in_store }.put(&name, edit);
-    }
+    tags.iter().for_each(|(name, seen)| seen.moved(edit.number).put(name, edit));
     let rollouts = Vec::from_iter(rollouts.iter().map(|it| Rollout { number: edit.number, ..it.clone() }));
     edit.put(DECLARED.into(), json!(rollouts), None);
     Ok(rollouts)
 }
 
-pub fn is_behind(name: &str, (in_store, _): &Sighting, wishes: &Wishes) -> bool {
-    Moved::of(name, wishes).is_some_and(|it| *in_store < it.in_store)
+/// The store's number for the last move that the fleet follows.
+pub fn last_move(name: &str, wishes: &Wishes) -> Option<u64> {
+    Moved::of(name, wishes).map(|it| it.in_store)
 }
 
-pub fn is_ahead(name: &str, (in_store, _): &Sighting, wishes: &Wishes) -> bool {
-    Moved::of(name, wishes).is_some_and(|it| *in_store > it.in_store)
-}
-
-/// Any node may raise a tag, and none may lower it. It has a key of its own, so that an agent that has yet to hear of a
-/// later `apply` cannot undo that.
-pub fn move_tag(edit: &mut Edit, name: &str, (in_store, model): Sighting) {
-    if let Some(last) = Moved::of(name, &edit.wishes).filter(|it| in_store > it.in_store) {
-        let number = if model == last.model { last.number } else { edit.number };
-        Moved { model, number, in_store }.put(name, edit);
+/// Any node of the same store may raise a tag, and none may lower it. It has a key of its own, so that an agent that has
+/// yet to hear of a later `apply` cannot undo that.
+pub fn move_tag(edit: &mut Edit, name: &str, seen: &Sighting) {
+    let is_ahead = |it: &Moved| seen.in_store > it.in_store && seen.continues(name, &edit.wishes);
+    if let Some(last) = Moved::of(name, &edit.wishes).filter(is_ahead) {
+        seen.moved(if seen.model == last.model { last.number } else { edit.number }).put(name, edit);
     }
 }
 

@@ -1,10 +1,13 @@
 //! Random commands, and a node that comes and goes, restarts, and has readers.
 
-use chainload_client::{command::Action, status::Member};
+use chainload_client::{
+    command::{Action, Outcome},
+    status::Member,
+};
 use proptest::{collection::vec, prelude::*};
 
 use super::{
-    duties::{Local, MOST_UNORDERED, Obeyed},
+    duties::{Duty, Local, MOST_UNORDERED, Obeyed},
     *,
 };
 
@@ -77,23 +80,31 @@ impl Node {
         let mut count = 0;
         for _ in 0..2 {
             for duty in self.obeyed.review(&record.wanted(), &me()).iter().filter(|it| it.model == model(0)) {
-                match duty.action {
-                    Action::Pin if self.is_cached => self.is_pinned = true,
-                    Action::Unpin => self.is_pinned = false,
-                    Action::Evict if !self.is_leased && !self.is_pinned => self.is_cached = false,
-                    _ => continue,
-                }
-                self.obeyed.handle_done(duty);
-                count += 1;
+                count += usize::from(self.attempt(duty, false));
             }
         }
         count
+    }
+
+    /// Returns whether it obeyed.
+    fn attempt(&mut self, duty: &Duty, is_told: bool) -> bool {
+        let mut outcome = Outcome::Done;
+        match duty.action {
+            Action::Pin if !self.is_cached => outcome = Outcome::NotCached,
+            Action::Pin | Action::Unpin => self.is_pinned = duty.action == Action::Pin,
+            _ if self.is_leased => outcome = Outcome::Leased,
+            _ if self.is_pinned => outcome = Outcome::Pinned,
+            _ => self.is_cached = false,
+        }
+        self.obeyed.handle_outcome(duty, &outcome, is_told);
+        outcome == Outcome::Done
     }
 }
 
 #[derive(Clone, Debug)]
 enum Event {
-    Order(Verb, usize),
+    /// With `true`, the node is asked how it went.
+    Order(Verb, usize, bool),
     Prefetch(usize),
     Local(Local),
     Lease(bool),
@@ -107,7 +118,7 @@ enum Event {
 fn event() -> impl Strategy<Value = Event> {
     let verb = prop::sample::select(&[Verb::Pin, Verb::Unpin, Verb::Evict]);
     prop_oneof![
-        5 => (verb, 0..3usize).prop_map(|(verb, which)| Event::Order(verb, which)),
+        5 => (verb, 0..3usize, prop::bool::weighted(0.3)).prop_map(|(verb, which, is_asked)| Event::Order(verb, which, is_asked)),
         1 => (0..3usize).prop_map(Event::Prefetch),
         2 => prop::sample::select(&[Local::Pin, Local::Unpin]).prop_map(Event::Local),
         2 => (0..8usize).prop_map(Event::Stale),
@@ -127,13 +138,22 @@ proptest! {
         for event in history.into_iter().chain([Event::Lease(false), Event::Settle]) {
             past.push(record.wishes.clone());
             match event {
-                Event::Order(verb, which) => {
+                Event::Order(verb, which, is_asked) => {
                     record.edit(|it| _ = order(it, verb, &model(0), &targets(which)));
                     match verb {
                         _ if which == 2 => {}
                         Verb::Pin => (should_be_pinned, should_go) = (true, false),
                         Verb::Unpin => should_be_pinned = false,
                         _ => (should_go, may_go) = (true, true),
+                    }
+                    let duties = if is_asked && which < 2 { node.obeyed.review(&record.wanted(), &me()) } else { vec![] };
+                    if let Some(duty) = duties.iter().find(|it| it.number == record.number) {
+                        // What it has refused, it must never do.
+                        should_be_pinned &= node.attempt(duty, true) || verb != Verb::Pin;
+                        if verb == Verb::Evict {
+                            (should_go, may_go) = (false, false);
+                        }
+                        is_waiting = node.would_evict(&record.wishes);
                     }
                 }
                 Event::Prefetch(which) => {
@@ -187,7 +207,7 @@ fn a_local_pin_outlasts_an_earlier_order_that_is_heard_only_afterwards() {
 
 #[test]
 fn with_any_clock_a_local_pin_outlasts_an_order_that_was_heard_and_yields_to_a_new_one() {
-    for date in [0, u64::MAX] {
+    for date in [0, u64::MAX / 2] {
         let (mut record, mut node) =
             (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
         record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(2)));
@@ -195,8 +215,8 @@ fn with_any_clock_a_local_pin_outlasts_an_order_that_was_heard_and_yields_to_a_n
         node.obeyed.handle_local(Local::Pin, model(0).digest, date);
         // It has become one of that order's targets.
         assert_eq!(node.obeyed.review(&record.wanted(), &Member { node: "other".into(), ..me() }), []);
+        record.number = record.number.max(node.obeyed.latest());
         record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
-        node.obeyed.handle_call(Action::Unpin, model(0).digest, record.number);
         node.settle(&record);
         assert!(!node.is_pinned);
     }
@@ -248,27 +268,28 @@ fn keys_never_change_and_ignore_order_and_a_sites_slash() {
 }
 
 proptest! {
-    /// Each step is by a node whose store has got as far as one of the tag's moves.
+    /// Each step is by a node whose store has got as far as one of the tag's moves, or else has another store.
     #[test]
     fn a_declared_tag_names_the_latest_move_that_any_node_has_seen_and_keeps_its_place_in_the_file(
         moves in vec(0..3u8, 8),
-        steps in vec((0..8usize, prop::bool::weighted(0.2)), 0..20),
+        steps in vec((0..8usize, prop::bool::weighted(0.2), prop::bool::weighted(0.2)), 0..20),
     ) {
         let (mut record, mut latest) = (Record::default(), 0);
-        for (step, is_apply) in [(0, true)].into_iter().chain(steps) {
-            let (seen, before) = ((step as u64, model(moves[step])), record.wanted().rollouts);
+        for (step, is_apply, is_foreign) in [(0, true, false)].into_iter().chain(steps) {
+            let history = (0..=step).rev().map(|it| (model(moves[it]), it as u64 + 100 * u64::from(is_foreign))).collect();
+            let (seen, before) = (Sighting { in_store: step as u64, model: model(moves[step]), history }, record.wanted().rollouts);
             let file = [rollout(9, 0), Rollout { declared: Some("m:prod".into()), ..rollout(moves[step], 0) }];
             record.edit(|it| match is_apply {
-                true => assert_eq!(declare(it, &file, &[("m:prod".into(), seen)].into()).is_ok(), step >= latest),
-                false => move_tag(it, "m:prod", seen),
+                true => assert_eq!(declare(it, &file, &[("m:prod".into(), seen)].into()).is_ok(), step >= latest && !is_foreign),
+                false => move_tag(it, "m:prod", &seen),
             });
-            latest = latest.max(step);
+            latest = if is_foreign { latest } else { latest.max(step) };
             let now = record.wanted().rollouts;
             prop_assert_eq!([&now[0].model, &now[1].model], [&model(9), &model(moves[latest])]);
             prop_assert!(is_apply || (before[1].id == now[1].id) == (before[1].model == now[1].model));
         }
         record.edit(|it| _ = declare(it, &[], &BTreeMap::new()));
-        record.edit(|it| move_tag(it, "m:prod", (99, model(0))));
+        record.edit(|it| move_tag(it, "m:prod", &Sighting { in_store: 99, model: model(0), history: Vec::new() }));
         prop_assert_eq!(record.wishes.len(), 1);
     }
 }

@@ -96,7 +96,7 @@ fn render(report: &Report, action: Action) -> String {
     }
     let rows = groups.into_iter().map(|(outcome, mut nodes)| {
         nodes.sort();
-        let names = if is_obeyed(outcome, action) { "-".into() } else { nodes.join(",") };
+        let names = if outcome.is_obeyed(action) { "-".into() } else { nodes.join(",") };
         format!("{}\t{}\t{names}", describe(outcome, action), nodes.len())
     });
     let absent = BTreeSet::from_iter(report.absent.iter().map(|it| &*it.node));
@@ -122,11 +122,6 @@ fn describe(outcome: &Outcome, action: Action) -> &str {
     }
 }
 
-fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
-    matches!(outcome, Outcome::Done | Outcome::DoneUntilReboot)
-        || (*outcome == Outcome::NotCached && action != Action::Pin)
-}
-
 /// Succeeds only if every node that was meant has obeyed, or is absent and will.
 fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> anyhow::Result<()> {
     if let Some(why) = &report.registry_error {
@@ -137,7 +132,7 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
     }
     let missed = if report.is_recorded || action == Action::EvictDryRun { 0 } else { report.absent.len() };
     let outcomes = report.outcomes.iter().map(|(_, outcome)| outcome);
-    let failures = Vec::from_iter(outcomes.filter(|outcome| !is_obeyed(outcome, action)));
+    let failures = Vec::from_iter(outcomes.filter(|outcome| !outcome.is_obeyed(action)));
     let (kind, advice) = match failures.iter().max() {
         None if missed == 0 => return Ok(()),
         Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there"),
@@ -151,7 +146,11 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
     };
     let then = match action {
         Action::EvictDryRun => "",
-        _ if report.is_recorded => "; it is recorded, so they obey once they can",
+        _ if report.is_recorded
+            && matches!(failures.iter().max(), Some(Outcome::Unsure(_) | Outcome::NoAnswer)) =>
+        {
+            ", and repeat this; those that gave no clear answer may still obey"
+        }
         _ => ", and repeat this",
     };
     let (count, nodes) = (failures.len() + missed, report.outcomes.len() + missed);

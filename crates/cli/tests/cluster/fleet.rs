@@ -61,7 +61,8 @@ fn the_documented_rollout_and_withdrawal_go_word_for_word() -> Result<()> {
 
     cluster.start_agents([5])?;
     drop(servers);
-    wait_until("both have obeyed", || [1, 5].iter().all(|&node| cached(&cluster, node, &old).is_null()))?;
+    wait_until("it has obeyed", || cached(&cluster, 5, &old).is_null())?;
+    wait_until("the lease has ended", || cached(&cluster, 1, &old)["leased"] == false)?;
     assert_eq!(replay(&cluster, finish, &old, &new)?, [0]);
     assert!(cluster.all().all(|node| cached(&cluster, node, &old).is_null()));
     all_served(&restarted)

@@ -106,9 +106,11 @@ impl Record {
     }
 
     pub(crate) fn begin_edit(&self, date: Duration) -> Edit {
-        let highest = self.entries.values().fold(self.floor, |highest, it| highest.max(it.number));
-        let number = highest.saturating_add(1).max(date.as_millis() as u64);
-        Edit::new(number, self.wishes())
+        Edit::new(self.highest().saturating_add(1).max(date.as_millis() as u64), self.wishes())
+    }
+
+    fn highest(&self) -> u64 {
+        self.entries.values().fold(self.floor, |highest, it| highest.max(it.number))
     }
 
     pub(crate) fn apply(&mut self, edit: &Edit) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{FleetId, Record};
+use super::{Entry, FleetId, Record};
 
 pub struct Replica {
     own: Memory,
@@ -75,6 +75,12 @@ impl Replica {
         let is_restored =
             |it: &mut Memory| it.record.fleet == stored.fleet && !it.addresses.is_disjoint(&stored.addresses);
         self.former.take_if(is_restored).inspect(|it| self.own.record.merge(&it.record));
+    }
+
+    pub fn number_above(&mut self, number: u64) {
+        if number > self.own.record.highest() {
+            self.own.record.entries.insert("local".into(), Entry::ended(number));
+        }
     }
 
     /// Returns whether any entry has ended.

@@ -1,4 +1,4 @@
-//! `apply`, and orders that wait until they can be carried out.
+//! `apply`, and what ends a rollout.
 
 use chainload_lab::{Model, Shape, Tiers};
 
@@ -72,7 +72,7 @@ fn a_declared_version_that_a_reader_displaces_is_missing_until_there_is_room_aga
 }
 
 #[test]
-fn a_withdrawal_waits_for_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_nodes() -> Result<()> {
+fn a_withdrawal_spares_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_nodes() -> Result<()> {
     let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
     cluster.start_agents([0])?;
     let model = cluster.publish("llama", Shape::of(100_000))?;
@@ -86,7 +86,7 @@ fn a_withdrawal_waits_for_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_n
     cluster.load(0, &model)?.served()?;
     reader.served()?;
     drop(reader);
-    wait_until("it goes", || cached(&cluster, 0, &model).is_null())?;
+    wait_until("the lease has ended", || cached(&cluster, 0, &model)["leased"] == false)?;
     assert!(printed(&cluster, 0, &["prefetch", &model.reference])?.contains("staged on 2 of 2"));
     Ok(())
 }
@@ -130,6 +130,32 @@ fn a_senior_whose_store_lags_neither_holds_a_tag_back_nor_rolls_it_back() -> Res
     assert!(code == 1 && said.contains("a later move"), "{said}");
     assert_eq!(wanted(&cluster, 1), [&*second.reference]);
     Ok(())
+}
+
+#[test]
+fn a_node_with_another_store_does_not_move_the_fleets_tag() -> Result<()> {
+    let [cluster, other] = [(); 2].map(|()| Cluster::without_agents(with_etcd(&[2])).unwrap());
+    let tagged = |cluster: &Cluster, folder| {
+        Shape::of(1000).write(&cluster.store_dir().join(folder)).unwrap();
+        let model = cluster.publish_folder(folder, "llama", 64 << 10).unwrap();
+        let mut tag = cluster.command();
+        tag.args(["tag", &model.reference, "prod", "--store"]).arg(cluster.store_dir());
+        assert!(tag.status().unwrap().success());
+        model
+    };
+    let (ours, _) = (tagged(&cluster, "ours"), ["a", "b", "c"].map(|it| tagged(&other, it)));
+    cluster.start_agents([0])?;
+    wait_until("it has joined", || {
+        apply(&cluster, "[[models]]\nmodel = 'llama:prod'").is_ok_and(|it| it.0 == 0)
+    })?;
+    let _stray = start_with(&cluster, 1, &[("--store", other.store_dir().to_str().unwrap())])?;
+    wait_until("it has joined too", || wanted(&cluster, 1).len() == 1)?;
+    let file = cluster.log_dir.join("models.toml");
+    let (code, said) = outcome(&cluster, 1, &["apply", file.to_str().unwrap(), "--timeout=5"])?;
+    assert!(code == 1 && said.contains("another store"), "{said}");
+    assert_eq!(wanted(&cluster, 0), [ours.reference]);
+    let next = tagged(&cluster, "next");
+    wait_until("it has followed", || cached(&cluster, 0, &next)["ready"] == true)
 }
 
 #[test]

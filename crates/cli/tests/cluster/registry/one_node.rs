@@ -5,7 +5,7 @@ use std::fs;
 use chainload_lab::Shape;
 
 use super::*;
-use crate::cli::{command, json, printed};
+use crate::cli::{cached, command, json, printed};
 
 /// Starts the first node's agent with `spy.c`, and returns a way to read what that has noted.
 fn start_spied(
@@ -63,6 +63,27 @@ fn in_a_directory_a_rollout_outlasts_a_restart_with_a_wrong_clock() -> Result<()
     let _agent = start_spied(&cluster, &[])?;
     assert_eq!(rollouts::wanted(&cluster, 0), [model.reference]);
     Ok(())
+}
+
+#[test]
+fn a_node_whose_clock_is_ahead_obeys_what_was_ordered_while_it_was_absent() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    fs::write(cluster.log_dir.join("spy.log.later"), "")?;
+    let (agent, _) = start_spied(&cluster, &[])?;
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "members", 2)?;
+    let pinned = lost_members::held_by(&cluster, &[0])?;
+    printed(&cluster, 0, &["pin", &pinned.reference])?;
+    let loaded = lost_members::held_by(&cluster, &[0])?;
+    drop(agent);
+    await_keys(&cluster, "members", 1)?;
+    for (verb, model) in [("evict", &loaded), ("unpin", &pinned)] {
+        printed(&cluster, 1, &[verb, &model.reference, "--fleet"])?;
+    }
+    let _agent = start_spied(&cluster, &[])?;
+    wait_until("it has obeyed", || {
+        cached(&cluster, 0, &loaded).is_null() && cached(&cluster, 0, &pinned)["pinned"] == false
+    })
 }
 
 #[test]

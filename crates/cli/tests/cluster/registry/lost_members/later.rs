@@ -47,3 +47,36 @@ fn an_eviction_that_is_heard_late_spares_a_later_load() -> Result<()> {
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
     Ok(())
 }
+
+#[test]
+fn a_node_never_acts_on_a_command_that_it_refused_even_after_a_crash() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let [marker, pinned, leased, lacking] =
+        ["a", "b", "c", "d"].map(|it| cluster.publish(it, Shape::of(1000)).unwrap());
+    cluster.load(0, &lacking)?.served()?;
+    cluster.load(1, &pinned)?.served()?;
+    let reader = cluster.load(1, &leased)?;
+    reader.served()?;
+    printed(&cluster, 1, &["pin", &pinned.reference])?;
+    // It waits for its lease, since nobody asks about it.
+    let marker_reader = cluster.load(1, &marker)?;
+    marker_reader.served()?;
+    stop(&cluster, 1)?;
+    assert_eq!(evict_everywhere(&cluster, &marker)?.0, 0);
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "members", 2)?;
+    for (verb, model, code) in [("evict", &pinned, 76), ("evict", &leased, 76), ("pin", &lacking, 66)] {
+        assert_eq!(outcome(&cluster, 0, &[verb, &model.reference, "--fleet"])?.0, code, "{verb}");
+    }
+    cluster.nodes[1].kill_agent();
+    cluster.start_agents([1])?;
+    printed(&cluster, 1, &["unpin", &pinned.reference])?;
+    cluster.load(1, &lacking)?.served()?;
+    drop(reader);
+    wait_until("its lease has ended", || cached(&cluster, 1, &leased)["leased"] != true)?;
+    drop(marker_reader);
+    await_orders(&cluster, &marker)?;
+    assert_eq!([&pinned, &leased].map(|it| cached(&cluster, 1, it)["ready"] == true), [true; 2]);
+    assert_eq!(cached(&cluster, 1, &lacking)["pinned"], false);
+    Ok(())
+}
