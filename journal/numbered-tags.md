@@ -54,11 +54,10 @@ A login for `tag` must be able to read and write `.chainload/tags/NAME@TAG*`. A 
 
 **Tags of earlier releases**
 
-They resolve as they did, and keep their history. Only `tag` and `untag` move a tag, and they never write `.chainload/tags/NAME@TAG`.
+They resolve as they did, and keep their history. Only `tag` and `untag` move a tag, and they only [add a note](one-writer-of-tags.md#closing-the-old-head) to `.chainload/tags/NAME@TAG`.
 
 | once this release has moved a tag | what happens |
 | --- | --- |
 | That file is written or deleted, by an earlier release or by hand. | `resolve` and `run` fail, saying that the tag is in doubt, and `gc` frees nothing. Set the tag again. |
 | An earlier `gc` runs. | It stops at `NAME@TAG.needs-0.4`, which it takes for a damaged tag. |
-| 0.3.0 reads a tag that it had set. | It fails, and calls the tag damaged. |
-| An earlier release reads a tag that 0.2.0 or a person had set, or 0.2.0 reads any. | It sees only that file. So upgrade the agents before the host that runs `tag`. |
+| An earlier release reads it. | It fails, and calls the tag damaged. So upgrade the agents before the host that runs `tag`. |

@@ -39,6 +39,18 @@ impl<'a> Turn<'a> {
         Ok(Self { store, path, mode, _lock })
     }
 
+    /// Whether a bucket would refuse our write after another's. It is tried with a false condition on `spare`, a file that
+    /// may hold `text`.
+    pub async fn is_guarded(&self, spare: &str, text: &'static str) -> Result<bool, StoreError> {
+        let (objects, spare) = (self.store.objects()?, parse_path(spare)?);
+        let never = PutMode::Update(UpdateVersion { e_tag: Some("\"0\"".into()), version: Some("1".into()) });
+        match objects.put_opts(&spare, text.into(), never.into()).await {
+            Err(Precondition { .. } | NotFound { .. }) => Ok(self.mode != PutMode::Overwrite),
+            Err(error) if !StoreError::is_unsupported(&error) => Err(StoreError::from_objects(&spare, error)),
+            _ => Ok(false),
+        }
+    }
+
     /// One attempt. If another has written first, it calls `on_overtaken`, and fails as in an outage.
     pub async fn write(&self, bytes: Vec<u8>, on_overtaken: impl FnOnce()) -> Result<(), StoreError> {
         let (path, payload) = (&self.path, PutPayload::from(bytes));

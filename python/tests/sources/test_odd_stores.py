@@ -6,13 +6,15 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
+from urllib.parse import unquote
 
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, checkpoint, hanging, load
 from conftest import BINARY, Cluster, known_bug
-from server import Server, served
+from server import Exchange, Server, served
 
 import chainload
 
@@ -224,6 +226,52 @@ def test_a_tag_with_every_file_damaged_is_not_taken_for_absent(cluster: Cluster,
     assert "damaged" in cluster.command("gc", "--keep=0", "--without-fleet", *store).stderr
     cluster.command("tag", ref, "prod", *store, check=True)
     assert cluster.command("resolve", "m:prod", *store).stdout.strip() == ref
+
+
+@pytest.mark.parametrize(
+    ("junk", "lacking"),
+    [*product([b"junk", bytes(20), b"x" * 9000], ["404", "403", "a page"]), (None, "404"), (None, "a page")],
+    ids=lambda it: str(it)[:9],
+)
+def test_over_plain_http_a_damaged_tag_is_neither_absent_nor_stale(
+    cluster: Cluster, junk: bytes | None, lacking: str
+) -> None:
+    refs, tags = [], cluster.store / ".chainload/tags"
+    for name in ["old", "new"]:
+        (cluster.store / name).write_text(name)
+        refs.append(cluster.index(name))
+    for ref in refs:
+        cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    (tags / "m@prod@moves").write_text("1\n")  # As when its write lands late.
+    damaged: set[str] = set()
+
+    def answer(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        status, headers, body = served(exchange, cluster.store)
+        if status == 404:
+            return (int(lacking), {}, b"") if lacking.isdigit() else (200, {}, f"No {exchange.path}".encode())
+        if junk is None and unquote(exchange.path).rpartition("/")[2] in damaged:
+            return 403, {}, b""
+        return status, headers, body
+
+    def resolve_after_damage_to(*paths: Path) -> subprocess.CompletedProcess[str]:
+        for path in paths:
+            damaged.add(path.name) if junk is None else path.write_bytes(junk)
+        return cluster.command("resolve", "m:prod", "--store", web.url)
+
+    with Server(answer) as web:
+        assert resolve_after_damage_to(tags / "m@prod@moves@2.taken").stdout.strip() == refs[1]
+        failure = (
+            (DENIED,)
+            if junk is None
+            else (BAD_DATA, "damaged")
+            if len(junk) > 4096
+            else (BAD_REQUEST, "damaged")
+        )
+        assert_fails(resolve_after_damage_to(*tags.iterdir()), *failure)
+        if junk:
+            for path in tags.glob("m@prod@moves@*"):
+                path.unlink()
+            assert_fails(resolve_after_damage_to(), *failure)
 
 
 def test_a_damaged_tag_or_record_is_named_and_hides_no_other_version(cluster):

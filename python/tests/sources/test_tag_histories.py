@@ -1,5 +1,6 @@
 """No other history undoes a confirmed tag, and a refused one changes nothing."""
 
+import itertools
 import json
 import random
 import time
@@ -80,7 +81,7 @@ class Rig:
 
 @pytest.fixture
 def rig(cluster):
-    with Bucket(dict(FOLDERS)) as bucket:
+    with Bucket(dict(FOLDERS), has_conditions=True) as bucket:
         yield Rig(cluster, bucket)
 
 
@@ -109,9 +110,8 @@ def test_a_tag_is_always_what_was_last_confirmed(rig, seed):
         elif act == 1:
             assert_fails(rig.tag_through(deny_nth_write(draw.randrange(5) % WRITES), version), DENIED)
         elif act == 2:
-            if rig.files().get(HEAD) != rig.refs[version][-64:].encode():
-                rig.write_by_hand(version)
-                rig.assert_refused("in doubt")
+            rig.write_by_hand(version)
+            rig.assert_refused("in doubt")
             rig.tag(confirmed := version)
         elif act == 3:
             rig.tag_by_view(draw.choice(views), confirmed := version)
@@ -138,15 +138,50 @@ def test_an_earlier_releases_tag_resolves_moves_on_and_keeps_its_history(rig: Ri
         rig.tag_as(release, step)
         assert rig.version() == step
     old = rig.files()
-    for write in range(5):
+    # The fence, a trial of conditions, and the note. Once that is written, the fence again and the move.
+    for write in [0, 1, 2, 3, *range(1 + WRITES)]:
         assert_fails(rig.tag_through(deny_nth_write(write), 2), DENIED)
         assert rig.version() == 1
     rig.tag(2)
     assert rig.version() == 2
     history = [version for version, _ in rig.history()]
     assert history[:2] == [2, 1] and history[-1] == (1 if release == "0.2.0" else 0)
-    assert rig.files()[HEAD] == old[HEAD]
+    assert rig.files()[HEAD].startswith(old[HEAD] + b"#")
     assert not [it for it in rig.bucket.log if it.method == "PUT" and unquote(it.path).endswith(HEAD)]
+
+
+@pytest.mark.parametrize("release", OLD_TAGS)
+def test_a_bucket_without_conditions_moves_an_old_tag_only_once_it_is_closed_by_hand(
+    rig: Rig, release: str
+) -> None:
+    rig.bucket.has_conditions = False
+    rig.tag_as(release, 0)
+    old = rig.files()[HEAD]
+    assert_fails(rig.tag_through(lambda *_: None, 1), BAD_REQUEST, "Add `#`", HEAD)
+    assert (rig.version(), rig.files()[HEAD]) == (0, old)
+    rig.bucket.objects[HEAD] += b"#\n"
+    assert rig.version() == 0
+    rig.tag(1)
+    assert [version for version, _ in rig.history()] == [1, 0]
+
+
+@pytest.mark.parametrize("write", range(3 + WRITES))
+def test_closing_an_old_tag_erases_no_rollback_and_leaves_no_stale_version(rig: Rig, write: int) -> None:
+    rig.write_by_hand(0)
+    writes = itertools.count()
+
+    def roll_back(method: str, key: str) -> None:
+        if method == "PUT" and key.startswith(HEAD) and next(writes) == write:
+            rig.write_by_hand(1)
+
+    assert_fails(rig.tag_through(roll_back, 2), 0)
+    for late in list(filter(writes_tag, rig.bucket.log)):
+        rig.bucket.answer(late)
+    assert rig.files()[HEAD].startswith(rig.refs[1][-64:].encode())
+    if b"#" in rig.files()[HEAD]:
+        assert [version for version, _ in rig.history()] == [2, 1]
+    else:
+        rig.assert_refused("in doubt")
 
 
 @pytest.mark.parametrize("release", OLD_TAGS)
@@ -160,8 +195,9 @@ def test_a_move_by_an_earlier_release_fails_resolve_until_the_next_tag(
     rig.tag_as(release, 1)
     rig.assert_refused("in doubt")
     assert_fails(rig.cluster.command("versions", "--store", rig.bucket.store), 1, "in doubt")
-    assert_fails(rig.tag_through(deny_nth_write(3), 0), DENIED)
-    rig.assert_refused("in doubt")
+    for write in [0, 1, *reversed(range(WRITES))]:
+        assert_fails(rig.tag_through(deny_nth_write(write), 0), DENIED)
+        rig.assert_refused("in doubt")
     rig.tag(0)
     assert rig.version() == 0
 
@@ -171,6 +207,7 @@ def test_a_reader_of_only_the_old_files_fails_once_the_tag_has_moved(rig: Rig, r
     rig.tag_as(release, 0)
     rig.tag(2)
     rig.bucket.objects |= {key: it for key, it in rig.start_afresh().items() if "@moves" not in key}
+    rig.tag_as(release, 0)  # Even with its head reopened.
     rig.assert_refused("damaged")
 
 
@@ -181,9 +218,10 @@ def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig, release
     rig.tag(1)
     backups.append(rig.files())
     rig.tag(2)
-    for backup in backups:
-        rig.bucket.objects |= backup
-        assert rig.version() == 2
+    rig.bucket.objects |= backups[0]
+    rig.assert_refused("in doubt")  # A rollback by that release writes the same bytes.
+    rig.bucket.objects |= backups[1]
+    assert rig.version() == 2
 
 
 @pytest.mark.parametrize("release", ["55530738", "0.3.0"])

@@ -1,6 +1,7 @@
 """A confirmed tag stays until it is moved, whatever lands late and whatever the store lacks."""
 
 import json
+import os
 import random
 import re
 import shutil
@@ -114,9 +115,12 @@ def test_the_versions_and_tags_of_0_2_0_carry_over(cluster: Cluster) -> None:
             assert again.stdout.strip() == refs[folder]
 
         head = ".chainload/tags/org/m@prod"
+        os.utime(cluster.store / head, (1000, 1000))
         tag(cluster, refs["tensors"], cluster.store)
+        history = cluster.command("tag-history", "org/m:prod", "--json", "--store", cluster.store).stdout
+        assert json.loads(history)[-1] == {"model": refs["plain"], "unix_seconds": 1000}
         assert resolve(cluster, web.url, "org/m:prod") == refs["tensors"]
-        assert (cluster.store / head).read_bytes() == (OLD_STORE / head).read_bytes()
+        assert (cluster.store / head).read_bytes().startswith((OLD_STORE / head).read_bytes() + b"#")
         (cluster.store / head).unlink()
         assert_fails(cluster.command("resolve", "org/m:prod", "--store", web.url), BAD_REQUEST, "in doubt")
 

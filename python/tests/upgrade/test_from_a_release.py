@@ -257,6 +257,26 @@ def test_a_tag_of_the_release_carries_over_and_can_be_moved(cluster: Cluster) ->
         assert in_store(cluster, NEW, "resolve", "m:prod") == version
 
 
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_the_release_reads_no_stale_tag_and_its_rollback_is_noticed(cluster: Cluster, by_hand: bool) -> None:
+    def resolve(binary: str) -> tuple[bool, str]:
+        ended = subprocess.run([binary, "resolve", "m:prod", "--store", cluster.store], capture_output=True)
+        return ended.returncode == 0, ended.stdout.decode().strip()
+
+    def set_as_before() -> None:
+        in_store(cluster, OLD, "tag", first, "prod")
+        if by_hand:
+            (cluster.store / ".chainload/tags/m@prod").write_text(first[2:] + "\n")
+
+    first = publish(cluster, "m")
+    set_as_before()
+    (cluster.store / "next").write_text("weights")
+    in_store(cluster, NEW, "tag", second := cluster.index("next"), "prod")
+    assert (resolve(OLD), resolve(NEW)) == ((False, ""), (True, second))
+    set_as_before()
+    assert resolve(NEW) == (False, "")
+
+
 def test_a_rollout_goes_on_until_it_is_cancelled(cluster: Cluster, registry: dict[str, object]) -> None:
     first, version = Node(cluster, **registry), publish(cluster, "m")
     first.order("prefetch", version)

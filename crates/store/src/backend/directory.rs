@@ -15,6 +15,7 @@ use std::{
 use chainload_model::{Digest, ReadBuffer};
 use chainload_watchdog::Watchdog;
 use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
+use rustix::fs::{Mode, OFlags};
 
 use super::{
     OWN_FOLDER,
@@ -223,6 +224,18 @@ impl Directory {
     pub async fn share(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
         let place = path.clone();
         self.write_by(path, move |root| share(&root.join(place.as_ref()), &bytes, access)).await
+    }
+
+    /// Adds to the end of a file that is no link, and syncs it.
+    pub async fn append(&self, path: &Path, text: String) -> Result<(), StoreError> {
+        let place = path.clone();
+        self.write_by(path, move |root| {
+            let flags =
+                OFlags::WRONLY | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let mut file = File::from(rustix::fs::open(root.join(place.as_ref()), flags, Mode::empty())?);
+            io::Write::write_all(&mut file, text.as_bytes()).and_then(|()| file.sync_all())
+        })
+        .await
     }
 
     /// Those that interrupted writes have left in one of our folders.

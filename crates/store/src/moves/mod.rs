@@ -16,9 +16,15 @@ pub mod series;
 use std::{fmt, time::Duration};
 
 use self::format::encode_numbers;
-use crate::{Store, StoreError, backend::Backend, retry::retrying};
+use crate::{
+    Store, StoreError,
+    backend::{Backend, parse_path},
+    retry::retrying,
+};
 
 const MAX_MARK_BYTES: usize = 4096;
+/// A server's pages for what it lacks may go on to give the path or the time.
+const PAGE_START_BYTES: usize = 4;
 /// A try for a number is lost only to a rival.
 const MAX_TRIES: u32 = 100;
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -118,17 +124,46 @@ impl<'a> Moves<'a> {
     pub async fn is_taken(&self, number: u64) -> Result<bool, StoreError> {
         let path = self.path(taken(number));
         match self.store.read_whole(&path, MAX_MARK_BYTES).await {
-            Err(error) if self.may_mean_absent(&error) => Ok(false),
             Ok(bytes) if bytes.trim_ascii().is_empty() => Ok(true),
-            // Some web servers answer with a page for what they lack, and have no listings.
-            Ok(_) | Err(StoreError::Damaged { .. }) if self.store.objects().is_err() => Ok(false),
             // It may be damaged, or hidden by another publisher's umask.
-            Ok(_) | Err(StoreError::Damaged { .. } | StoreError::Denied { .. }) => {
-                let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
-                Ok(self.store.names_in(folder).await?.iter().any(|it| it == name))
-            }
+            Ok(_) | Err(StoreError::Damaged { .. }) => self.exists(&path).await,
+            Err(error) if self.is_absent(&path, &error).await? => Ok(false),
+            Err(StoreError::Denied { .. }) => self.exists(&path).await,
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether that error of a read means that there is no such file.
+    pub async fn is_absent(&self, path: &str, error: &StoreError) -> Result<bool, StoreError> {
+        match error {
+            StoreError::Denied { .. } if self.store.objects().is_err() => Ok(!self.exists(path).await?),
+            _ => Ok(self.may_mean_absent(error)),
+        }
+    }
+
+    /// For a file that cannot be read or decoded. Some web servers answer with 403 or a page for what they lack, and none
+    /// has listings. So there a file exists if its answer is unlike that for a name that nobody writes.
+    pub async fn exists(&self, path: &str) -> Result<bool, StoreError> {
+        let (Backend::Remote(web), Err(_)) = (&*self.store.backend, self.store.objects()) else {
+            let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
+            return Ok(self.store.names_in(folder).await?.iter().any(|it| it == name));
+        };
+        let answer = async |path: &str| match web.read_start(&parse_path(path)?, PAGE_START_BYTES).await {
+            Ok(bytes) => Ok(Answer::Begins(bytes.iter().copied().take(PAGE_START_BYTES).collect())),
+            Err(StoreError::Missing(_)) => Ok(Answer::Missing),
+            Err(StoreError::Denied { .. }) => Ok(Answer::Denied),
+            Err(error) => Err(error),
+        };
+        let never = self.path(taken(0));
+        let (found, lacking) = (answer(path).await?, answer(&never).await?);
+        if found == Answer::Missing || found == lacking {
+            return Ok(false);
+        }
+        if answer(&never).await? != lacking {
+            let cause = "the store must answer 404 for what it lacks";
+            return Err(StoreError::Invalid(format!("cannot tell whether {path} exists; {cause}")));
+        }
+        Ok(true)
     }
 
     /// S3 answers 403 for what it lacks, to a login that may not list.
@@ -138,6 +173,13 @@ impl<'a> Moves<'a> {
             (StoreError::Missing(_), _) | (StoreError::Denied { .. }, Backend::Remote(_))
         )
     }
+}
+
+#[derive(PartialEq)]
+enum Answer {
+    Missing,
+    Denied,
+    Begins(Vec<u8>),
 }
 
 fn taken(number: u64) -> String {

@@ -170,8 +170,9 @@ impl<'a, V: Value> Series<'a, V> {
         if number == 0 {
             return Ok(None);
         }
-        match self.read(&self.files.path(number), |text| Move::decode(text, number)).await {
-            Err(error) if self.files.may_mean_absent(&error) => Ok(None),
+        let path = self.files.path(number);
+        match self.read(&path, |text| Move::decode(text, number)).await {
+            Err(error) if retrying(|| self.files.is_absent(&path, &error)).await? => Ok(None),
             found => found,
         }
     }

@@ -1,19 +1,25 @@
 //! A tag as releases before 0.4.0 kept it: a head, `tags/NAME@TAG`, with a digest, and since 55530738 a series of moves.
 //!
-//! We never write that head, so we can overwrite nothing that those releases, or a person, put there.
+//! Before our first move we *close* that head: we add a note to its end, which those releases cannot decode. We overwrite
+//! nothing that they, or a person, put there.
 
 use chainload_model::Digest;
 
 use super::Tag;
 use crate::{
     Store, StoreError,
+    backend::{Backend, parse_path},
     moves::{
         Moves,
         format::{Value, decode, encode, hash},
         series::Series,
     },
+    retry::retrying,
+    turn::Turn,
 };
 
+/// Begins a closed head's note, which goes on with the time of the head's last write, a random word and [`NOTICE`].
+const NOTE: char = '#';
 const REMOVED: &str = "removed";
 /// Ends the label of a tag that exists only to be damaged. An older `gc` cannot see our moves, but stops at damage.
 pub const FENCE: &str = ".needs-0.4";
@@ -29,6 +35,9 @@ pub struct OldHead {
     pub digest: Option<Digest>,
     /// `None` if 0.2.0 or a person wrote it, which makes it the last word. A seal ties the number to its tag and digest.
     pub number: Option<u64>,
+    /// The hash of its note's first line, if it is closed. Each differs, so no later note hides a write between the two.
+    note: Option<u64>,
+    written_unix_nanos: Option<u64>,
 }
 
 impl<'a> OldTag<'a> {
@@ -42,36 +51,75 @@ impl<'a> OldTag<'a> {
         self.series.read(&self.series.files.head, |text| OldHead::decode(text, self.tag)).await
     }
 
+    /// When it was written, before any note.
+    pub async fn time_of(&self, head: OldHead) -> Result<u64, StoreError> {
+        match head.written_unix_nanos {
+            Some(time) => Ok(time),
+            None => self.series.time_of(&self.series.files.head).await,
+        }
+    }
+
     /// Changes whenever the head does. It is 0 while that says nothing, as when a web server has a page for what it lacks.
     pub async fn fingerprint(&self) -> Result<u64, StoreError> {
-        match self.read_fingerprint().await {
+        match self.sound_head().await {
             Err(error) if self.series.files.may_mean_absent(&error) => Ok(0),
-            found => found,
+            found => Ok(found?.map_or(0, |(head, _)| head.fingerprint())),
         }
     }
 
-    /// For a writer, whose mistake would last. A head that is denied is not absent if the store lists it.
-    pub async fn sure_fingerprint(&self) -> Result<u64, StoreError> {
+    /// Due before each move. Gives the fingerprint of a head from which no earlier release gets a version.
+    pub async fn close(&self) -> Result<u64, StoreError> {
         let files = &self.series.files;
-        match self.read_fingerprint().await {
-            Err(error) if files.may_mean_absent(&error) => {
-                let (folder, name) = files.head.rsplit_once('/').expect("it is in our folder");
-                let names = files.store.names_in(folder).await.unwrap_or_default();
-                if names.iter().any(|it| it == name) { Err(error) } else { Ok(0) }
+        let attempt = || async {
+            match self.sound_head().await {
+                // A writer's mistake would last. A head that is denied is not absent if the store lists it.
+                Err(error) if files.may_mean_absent(&error) => {
+                    if files.exists(&files.head).await.unwrap_or(false) { Err(error) } else { Ok(Some(0)) }
+                }
+                Err(error) => Err(error),
+                Ok(None) => Ok(Some(0)),
+                Ok(Some((head, _))) if head.note.is_some() => Ok(Some(head.fingerprint())),
+                Ok(Some(_)) => retrying(|| self.add_note()).await.map(|()| None),
             }
-            found => found,
-        }
+        };
+        files.contend(attempt).await
     }
 
-    async fn read_fingerprint(&self) -> Result<u64, StoreError> {
+    /// By an append or a conditional write. A plain one could land on a rollback, and erase it.
+    async fn add_note(&self) -> Result<(), StoreError> {
+        let Moves { store, head: path, .. } = &self.series.files;
+        let advice = format!(
+            "{path} must first be closed to releases before 0.4.0, which would go on reading the old version. \
+             Add `{NOTE}` to the end of that file, and run this again"
+        );
+        let note = async || {
+            let (time, word) = (self.series.time_of(path).await?, u64::from_le_bytes(crate::random()));
+            Ok::<_, StoreError>(format!("{NOTE} {time} {word:016x} {NOTICE}"))
+        };
+        if let Backend::Directory(directory) = &*store.backend {
+            return match directory.append(&parse_path(path)?, note().await?).await {
+                Err(error) if error.is_permanent() => Err(StoreError::Invalid(format!("{error}; {advice}"))),
+                outcome => outcome,
+            };
+        }
+        let turn = Turn::take(store, path).await?;
+        let Some((OldHead { note: None, .. }, text)) = self.sound_head().await? else { return Ok(()) };
+        if !turn.is_guarded(&self.fence(), NOTICE).await? {
+            return Err(StoreError::Invalid(format!("this bucket has no conditional writes; {advice}")));
+        }
+        turn.write((text + &note().await?).into(), || {}).await
+    }
+
+    /// With its text.
+    async fn sound_head(&self) -> Result<Option<(OldHead, String)>, StoreError> {
         let files = &self.series.files;
         let series =
             Series::<Option<Digest>>::new(Moves::new(files.store, files.head.clone()), |path, cause| {
                 StoreError::damaged(path, cause)
             });
-        match series.read(&files.head, |text| OldHead::decode(text, self.tag)).await {
-            Err(StoreError::Damaged { .. }) => Ok(0),
-            head => Ok(head?.map_or(0, |it| hash(&encode(&it.digest, it.number)))),
+        match series.read(&files.head, |text| Ok((OldHead::decode(text, self.tag)?, text.into()))).await {
+            Err(StoreError::Damaged { .. }) => Ok(None),
+            head => head,
         }
     }
 
@@ -83,12 +131,15 @@ impl<'a> OldTag<'a> {
 
     /// Due before our first move.
     pub async fn stop_older_gc(&self) -> Result<(), StoreError> {
-        let label = &self.tag.label[..self.tag.label.len().min(Tag::MAX_LABEL_BYTES - FENCE.len())];
-        let fence = Tag { name: self.tag.name.clone(), label: format!("{label}{FENCE}") };
-        self.series.files.store.write(&fence.path(), NOTICE.into()).await
+        self.series.files.store.write(&self.fence(), NOTICE.into()).await
     }
 
-    /// Due after each move. A reader of the old moves then fails, where it would give a version that the tag has left.
+    fn fence(&self) -> String {
+        let label = &self.tag.label[..self.tag.label.len().min(Tag::MAX_LABEL_BYTES - FENCE.len())];
+        Tag { name: self.tag.name.clone(), label: format!("{label}{FENCE}") }.path()
+    }
+
+    /// Due after each move. A reader of the old moves then fails even if a backup or a late request reopens the head.
     pub async fn stop_older_readers(&self) -> Result<(), StoreError> {
         let known = match self.head().await {
             Ok(Some(OldHead { number: Some(known), .. })) => known,
@@ -105,11 +156,23 @@ impl<'a> OldTag<'a> {
 
 impl OldHead {
     fn decode(text: &str, tag: &Tag) -> Result<Self, String> {
+        let (text, note) =
+            text.split_once(NOTE).map_or((text, None), |(text, rest)| (text, rest.split('\n').next()));
+        let written_unix_nanos = note.and_then(|it| it.split_whitespace().next()?.parse().ok());
         let (digest, numbers) = decode::<Option<Digest>>(text)?;
         let seal = hash(&format!("{tag} {}", digest.encode())) as u32;
         let is_sealed =
             |&number: &u64| number <= u32::MAX.into() && text == encode(&digest, [number, seal.into()]);
-        Ok(Self { digest, number: numbers.first().copied().filter(is_sealed) })
+        Ok(Self {
+            digest,
+            number: numbers.first().copied().filter(is_sealed),
+            note: note.map(hash),
+            written_unix_nanos,
+        })
+    }
+
+    fn fingerprint(self) -> u64 {
+        hash(&encode(&self.digest, self.number.into_iter().chain(self.note)))
     }
 }
 

@@ -37,7 +37,7 @@ impl<'a> Pointer<'a> {
 
     /// With the number of its last move, which is 0 for an old tag.
     pub async fn read(&self) -> Result<(u64, Option<Digest>), StoreError> {
-        let last = async || self.last(self.start().await?).await;
+        let last = async || Ok::<_, StoreError>(self.last().await?.1);
         let (number, Setting { digest, replaces, .. }) = match last().await? {
             Some(setting) => setting,
             None => match self.old.digest().await {
@@ -64,8 +64,8 @@ impl<'a> Pointer<'a> {
         is_enough: impl Fn(&[(Option<Digest>, u64)]) -> bool,
         with_failed: bool,
     ) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
-        let (known, mut changes, mut first_replaced) = (self.start().await?, Vec::new(), None);
-        if self.last(known).await?.is_none() {
+        let ((known, last), mut changes, mut first_replaced) = (self.last().await?, Vec::new(), None);
+        if last.is_none() {
             self.old.digest().await?;
         }
         let mut note = |digest, time| {
@@ -87,11 +87,10 @@ impl<'a> Pointer<'a> {
             && first_replaced.is_none_or(|it| it == fingerprint)
             && let Some(head) = unless_unreadable(self.old.head().await)?
         {
-            let old = &self.old.series;
             if head.number.is_none() {
-                _ = note(head.digest, old.time_of(&old.files.head).await?);
+                _ = note(head.digest, self.old.time_of(head).await?);
             }
-            _ = old.walk_back(head.number.unwrap_or(0), |it, time| note(it.value, time)).await?;
+            _ = self.old.series.walk_back(head.number.unwrap_or(0), |it, time| note(it.value, time)).await?;
         }
         Ok(changes)
     }
@@ -108,10 +107,11 @@ impl<'a> Pointer<'a> {
             self.series.files.forerunner = self.tag.path();
         }
         let files = &self.series.files;
+        let replaces = Box::pin(self.old.close()).await?;
         // A rival may soon make the old tag unreadable.
-        let old = unless_unreadable(self.old_setting(known).await)?;
+        let old = unless_unreadable(self.old_setting(known, replaces).await)?;
         let number = files.contend(|| files.take_number(known)).await?;
-        let setting = Setting { digest, replaces: self.old.sure_fingerprint().await?, undoes: None };
+        let setting = Setting { digest, replaces, undoes: None };
         let step = Move::after(self.last_below(known, number).await?.as_ref(), number, setting);
         let moved = async {
             files.write(number, step.encode()).await?;
@@ -152,11 +152,10 @@ impl<'a> Pointer<'a> {
     }
 
     /// The move that would leave the old tag in force, if it may still be.
-    async fn old_setting(&self, known: u64) -> Result<Option<Setting>, StoreError> {
+    async fn old_setting(&self, known: u64, replaces: u64) -> Result<Option<Setting>, StoreError> {
         if known > 0 {
             return Ok(None);
         }
-        let replaces = self.old.sure_fingerprint().await?;
         match self.old.digest().await {
             Err(error) if replaces == 0 && self.series.files.may_mean_absent(&error) => {
                 Ok(Some(Setting { digest: None, replaces, undoes: None }))
@@ -165,20 +164,19 @@ impl<'a> Pointer<'a> {
         }
     }
 
-    /// A head that says nothing only makes the search longer.
-    async fn start(&self) -> Result<u64, StoreError> {
-        match self.series.start().await {
-            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => Ok(0),
-            Err(error) if self.series.files.may_mean_absent(&error) => Ok(0),
-            known => Ok(known?.unwrap_or(0)),
-        }
-    }
-
-    async fn last(&self, known: u64) -> Result<Option<(u64, Setting)>, StoreError> {
-        match self.series.last_from(known).await {
+    /// The head's number, and the last move. A head that says nothing only makes the search longer, but shows that there was one.
+    async fn last(&self) -> Result<(u64, Option<(u64, Setting)>), StoreError> {
+        let files = &self.series.files;
+        let (known, damage) = match self.series.start().await {
+            Err(damage @ (StoreError::Invalid(_) | StoreError::Damaged { .. })) => (0, Some(damage)),
+            Err(error) if files.may_mean_absent(&error) => (0, None),
+            known => (known?.unwrap_or(0), None),
+        };
+        match (self.series.last_from(known).await, damage) {
             // That is no proof that the tag is absent.
-            Err(StoreError::Missing(path)) => Err(self.tag.damaged(format!("{path} is missing"))),
-            last => last,
+            (Err(StoreError::Missing(path)), _) => Err(self.tag.damaged(format!("{path} is missing"))),
+            (Ok(None), Some(damage)) if retrying(|| files.exists(&files.head)).await? => Err(damage),
+            (last, _) => Ok((known, last?)),
         }
     }
 

@@ -243,7 +243,9 @@ async fn an_upload_stays_known_until_its_files_go() {
         let upload = store.upload(local.path(), "m", all, CHUNK_BYTES).await.unwrap();
         store.publish_upload(&upload, "m", all, |_, _| {}).await.unwrap();
     }
+    let uploaded = bytes_in(&root.path().join("chainload-uploads"));
     for deletes_files in [false, false, true] {
+        assert_eq!(bytes_in(&root.path().join("chainload-uploads")), uploaded);
         fates(store, &Policy { deletes_files, ..ruthless() }).await;
     }
     assert_eq!(bytes_in(root.path()), 0);
