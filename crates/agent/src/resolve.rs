@@ -42,6 +42,11 @@ impl Resolver {
         paced(self.recorder.watch_lookup(short.name(), false, self.lengthen(short)).await).await
     }
 
+    /// A reader does without it if the store does not say.
+    pub async fn commit_of(&self, url: &str, model: &ModelRef) -> Option<String> {
+        timeout(STORE_TIMEOUT, self.store.commit_of(url, model)).await.ok()?.ok()?
+    }
+
     /// A tag moves, so only the store can answer.
     async fn look_up_tag(&self, text: &str, is_patient: bool) -> Result<ModelRef, Refusal> {
         let outage = if is_patient { RefusalKind::Unavailable } else { RefusalKind::Failed };

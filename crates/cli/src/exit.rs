@@ -7,7 +7,10 @@ use chainload_client::{Error, RefusalKind};
 use chainload_model::BadReference;
 use chainload_store::StoreError;
 
-use crate::{commands::run::CannotStart, output};
+use crate::{
+    commands::run::{CannotStart, first_use::NotPublished},
+    output,
+};
 
 /// Why `chainload` failed. These comments are the rows of `docs/reference/exit-codes.md`.
 #[derive(Clone, Copy)]
@@ -54,6 +57,9 @@ pub fn report(error: &anyhow::Error) -> u8 {
 }
 
 pub fn code(error: &anyhow::Error) -> u8 {
+    if let Some(&NotPublished { code: Some(code), .. }) = error.downcast_ref() {
+        return code as u8;
+    }
     let code = classify(error) as u8;
     if let Some(Error::Refused(refusal)) = error.downcast_ref() {
         debug_assert_eq!(code, refusal.kind.exit_code(), "a Rust reader would exit otherwise");

@@ -4,9 +4,11 @@ mod allocator;
 mod commands;
 mod config_file;
 mod exit;
+mod locked_folder;
 mod log_limit;
 mod no_proxy;
 mod output;
+mod own_agent;
 mod progress;
 #[cfg(test)]
 mod reference;

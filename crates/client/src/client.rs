@@ -281,7 +281,25 @@ impl Client {
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
     ) -> Result<ModelRef, Error> {
-        resolve_any_by(name, Asker::Reader, |request| self.ask_retrying(&request, timeout, on_progress))
+        self.resolve_with_commit(name, timeout, on_progress).map(|(model, _)| model)
+    }
+
+    /// The same. For an `hf://` URL it also gives the commit that the version was taken from, if the store says.
+    pub fn resolve_with_commit(
+        &self,
+        name: &AnyRef,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<(ModelRef, Option<String>), Error> {
+        let mut found = None;
+        let model = resolve_any_by(name, Asker::Reader, |request| {
+            let mut reply = self.ask_retrying(&request, timeout, on_progress)?;
+            if let Reply::Resolved { commit, .. } = &mut reply {
+                found = commit.take();
+            }
+            Ok(reply)
+        })?;
+        Ok((model, found))
     }
 
     /// They are read from the store, and are empty if it has none.
@@ -577,7 +595,7 @@ fn resolve_any_by(
     match name {
         AnyRef::Version(short) => resolve_by(short, for_reader, ask),
         AnyRef::Movable(tag) => match ask(Request::ResolveTag { tag: tag.clone(), patient, for_reader })? {
-            Reply::Resolved { model } => Ok(model),
+            Reply::Resolved { model, .. } => Ok(model),
             other => Err(unexpected(&other)),
         },
     }
@@ -592,7 +610,7 @@ fn resolve_by(
         return Ok(model);
     }
     match ask(Request::Resolve { model: short.clone(), for_reader })? {
-        Reply::Resolved { model } if short.matches(&model) => Ok(model),
+        Reply::Resolved { model, .. } if short.matches(&model) => Ok(model),
         other => Err(unexpected(&other)),
     }
 }

@@ -107,6 +107,11 @@ impl Lease {
         &self.path
     }
 
+    /// The paths of the files in that directory.
+    pub fn files(&self) -> &[String] {
+        &self.last_look.files
+    }
+
     /// Bytes of a file in that directory, or of the part's ranges. Any others are [`Error::NotLoaded`].
     /// Under a gate it waits for a late file, and fails if the load does.
     pub fn read(&self, file: &str, range: Range<u64>) -> Result<Mapped, Error> {

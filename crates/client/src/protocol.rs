@@ -232,6 +232,9 @@ pub enum Reply {
     },
     Resolved {
         model: ModelRef,
+        /// For a reader's `hf://` URL, the commit that the version was taken from, if the store says.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        commit: Option<String>,
     },
     Attributes(Attributes),
     Diagnosis(Diagnosis),

@@ -13,6 +13,8 @@
 //! .chainload/tags/NAME@TAG               the tag as releases before 0.4.0 kept it
 //! .chainload/attributes/DIGEST           the times of the version's files
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
+//! .chainload/commits/DIGEST@HASH         the commit at the hub from which a copy was made
+//! .chainload/claims/HASH@N               who is copying a URL for `publish --once`
 //! .chainload/sweeps/                     what `gc` is changing, or lately has
 //! .chainload/packs/DIGEST/CODING/        a coded copy, or a difference from another version, if one was asked for
 //! ```
@@ -62,7 +64,7 @@ pub use record::{Location, VersionRecord};
 pub use retry::{Job, retrying};
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
-pub use source::is_source;
+pub use source::{Claimed, is_source, path_in_variable};
 pub use tags::{Tag, TagMove};
 
 use crate::{

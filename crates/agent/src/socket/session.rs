@@ -162,15 +162,14 @@ impl Session<'_> {
             }
             Request::Resolve { model, for_reader } => {
                 let (name, lookup) = (for_reader.then(|| model.name()), agent.resolver.resolve(&model));
-                return Ok(Some(Reply::Resolved {
-                    model: agent.loader.metrics.watch_lookup(name, lookup).await?,
-                }));
+                let model = agent.loader.metrics.watch_lookup(name, lookup).await?;
+                return Ok(Some(Reply::Resolved { model, commit: None }));
             }
             Request::ResolveTag { tag, patient, for_reader } => {
                 let (name, lookup) = (for_reader.then_some(&*tag), agent.resolver.resolve_tag(&tag, patient));
-                return Ok(Some(Reply::Resolved {
-                    model: agent.loader.metrics.watch_lookup(name, lookup).await?,
-                }));
+                let model = agent.loader.metrics.watch_lookup(name, lookup).await?;
+                let commit = if for_reader { agent.resolver.commit_of(&tag, &model).await } else { None };
+                return Ok(Some(Reply::Resolved { model, commit }));
             }
             Request::Published { model } => agent.resolver.check_published(&model).await?,
             Request::Serving(server) => self.server = Some(agent.reporter.servers.enter(server)),

@@ -21,7 +21,7 @@ use crate::log_limit::{self, LogLimit};
 use crate::units::{parse_duration, parse_size};
 
 /// Has the user's own folder, for the tiers and the secret that it is not given.
-const SHARED_MEMORY: &str = "/dev/shm";
+pub const SHARED_MEMORY: &str = "/dev/shm";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,7 +58,7 @@ pub struct Args {
     trust_proxy: bool,
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
-    socket: PathBuf,
+    pub socket: PathBuf,
     /// This node's own folder, which keeps its pins and peers across reboots [default: in /var/lib/chainload/state for a socket under /run, or beside the socket; with a disk tier, peers go under --disk-dir]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
@@ -409,7 +409,12 @@ impl Access {
 
 /// The file with a secret that this user's agents on this machine share.
 fn users_secret() -> io::Result<PathBuf> {
-    let path = chainload_paths::home_in(Path::new(SHARED_MEMORY))?.join("secret");
+    secret_in(&chainload_paths::home_in(Path::new(SHARED_MEMORY))?)
+}
+
+/// Makes one if the folder has none.
+pub fn secret_in(folder: &Path) -> io::Result<PathBuf> {
+    let path = folder.join("secret");
     let draft = path.with_added_extension(chainload_paths::unguessable()?);
     let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     // Of several agents that start together, the first to link its draft wins.

@@ -1,6 +1,6 @@
 //! One file for each subcommand.
 
-mod agent;
+pub mod agent;
 mod apply;
 mod completions;
 mod csi;
@@ -41,7 +41,7 @@ use tracing_subscriber::{filter, layer::SubscriberExt, util::SubscriberInitExt};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Load a model, then run a command that reads it
-    Run(run::Args),
+    Run(Box<run::Args>),
     /// Serve this node: cache models, and relay them to its peers
     Agent(Box<agent::Args>),
     /// Mount versions that are still arriving, for an agent that has no privileges
@@ -109,8 +109,10 @@ impl Command {
             crate::signals::end_when_asked_as_process_1();
         }
         match self {
-            Self::Run(args) => run::run(args),
-            Self::Agent(args) => agent::run(*args),
+            Self::Run(args) => run::run(*args),
+            Self::Agent(args) => {
+                crate::own_agent::process::around(&args.socket.clone(), || agent::run(*args))
+            }
             Self::Gate(args) => gate::run(args),
             Self::Csi(args) => csi::run(args),
             Self::Publish(args) => publish::run(args),

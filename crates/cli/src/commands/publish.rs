@@ -1,9 +1,11 @@
-use std::time::Instant;
+use std::{thread, time::Instant};
 
 use anyhow::Context;
 use chainload_client::Speedometer;
 use chainload_model::{Manifest, ModelRef};
-use chainload_store::{DEFAULT_CHUNK_BYTES, Guarded, Job, Selection, Store, StoreError, is_source, retrying};
+use chainload_store::{
+    Claimed, DEFAULT_CHUNK_BYTES, Guarded, Job, Selection, Store, StoreError, is_source, retrying,
+};
 use clap::builder::BoolishValueParser;
 
 use super::{Form, StoreLocation};
@@ -39,6 +41,11 @@ pub struct Args {
     /// Copy PATH into the store first: a local folder, or a model at a hub or a registry, whose layers are unpacked
     #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
     upload: bool,
+    // Many jobs that start together download one copy. Off, since publishing again is how a URL follows its branch.
+    // Turn it on wherever each server publishes before it loads, as `run` does. See journal/first-run.md.
+    /// With --upload, if the URL has been published already, only print its version. Of several such commands at once, one copies and the others wait
+    #[arg(long, requires = "upload", requires = "name")]
+    once: bool,
     // Lets a part of a checkpoint be a version. Off, since a fleet would stage it and then fail to start. Turn it on if
     // the part is meant, or the check is wrong. See journal/whole-checkpoints.md.
     /// Publish even if a shard is missing or cut short, or a download is unfinished
@@ -88,7 +95,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let base = args.base.as_deref().map(|base| find_base(&args.store, base)).transpose()?;
     let (model, job) = match (&args.name, args.path.parse()) {
-        (Some(name), _) => publish(&args, name)?,
+        (Some(name), _) if args.once => publish_once(&args, name)?,
+        (Some(name), _) => publish_by_commit(&args, name)?,
         (None, Ok(short)) if args.pack || base.is_some() => (args.store.lengthen(&short)?, Job::of(0)),
         (None, _) => {
             let advice = "give --name to publish files, or NAME@DIGEST to give a published version a pack or a difference";
@@ -113,17 +121,62 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     outcome
 }
 
+fn publish_once(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
+    if !is_source(&args.path) {
+        return Err(StoreError::Invalid("--once needs an hf:// or oci:// URL".into()).into());
+    }
+    let mut meter = Meter::new(name);
+    let on_wait = move || meter.show(0, 0, "waiting for another process's download");
+    let claim = match args.with_store(async |store| store.claim_url(&args.path, name, on_wait).await)? {
+        Claimed::Published(model) => return Ok((model, Job::of(0))),
+        Claimed::Ours(claim) => claim,
+    };
+    thread::scope(|scope| {
+        let (_working, done) = tokio::sync::oneshot::channel::<()>();
+        scope.spawn(|| {
+            args.with_store(async |store| {
+                claim.keep_during(&store, done).await;
+                Ok(())
+            })
+        });
+        publish_by_commit(args, name)
+    })
+}
+
+/// A copy from the hub is published under its commit first, so that the store can say which one its branch was at.
+fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
+    let url = &args.path;
+    if !(args.upload && url.starts_with("hf://")) {
+        return publish(args, url, name);
+    }
+    let earlier = |url| match args.once {
+        true => args.with_store(async |store| store.published_from(url).await),
+        false => Ok(None),
+    };
+    let commit = args.with_store(async |store| store.url_of_commit(url).await)?;
+    let (model, job) = match earlier(&commit)?.filter(|it| it.name == name) {
+        Some(model) => (model, Job::of(0)),
+        None => publish(args, &commit, name)?,
+    };
+    // Another has taken over our claim, and its version may be running by now.
+    if let Some(first) = earlier(url)? {
+        return Ok((first, job));
+    }
+    args.with_store(async |store| job.run(store.name_by_branch(url, &commit, &model)).await)?;
+    Ok((model, job))
+}
+
 /// The steps that follow are part of its job, even before they know their own size.
-fn publish(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
+fn publish(args: &Args, path: &str, name: &str) -> anyhow::Result<(ModelRef, Job)> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
-        if !is_source(&args.path) {
-            return store.upload(args.path.as_ref(), name, &selection, chunk_bytes).await;
+        if !is_source(path) {
+            return store.upload(path.as_ref(), name, &selection, chunk_bytes).await;
         }
         let mut meter = Meter::new(name);
         let progress = paced(&mut meter, "copying");
-        let upload = store.download(&args.path, name, &selection, chunk_bytes, progress).await;
+        let upload = store.download(path, name, &selection, chunk_bytes, progress).await;
         upload.inspect(|_| meter.finish("copied"))
     };
     let upload = args.upload.then(|| args.with_store(upload)).transpose()?;
@@ -136,7 +189,7 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
     };
     let model = args.with_store(async |store| match &upload {
         Some(upload) => store.publish_upload(upload, name, &selection, progress).await,
-        None => store.publish(&args.path, name, &selection, chunk_bytes, progress).await,
+        None => store.publish(path, name, &selection, chunk_bytes, progress).await,
     })?;
     meter.finish("published");
     for pattern in selection.unused_excludes() {

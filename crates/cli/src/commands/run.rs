@@ -3,7 +3,10 @@
 
 mod compile_cache;
 mod early;
+pub mod first_use;
 mod held;
+mod hub_view;
+mod node;
 mod readiness;
 mod second_look;
 pub mod supervisor;
@@ -19,17 +22,19 @@ use std::{
 };
 
 use chainload_client::{
-    AnyRef, Arriving, Error, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
+    AnyRef, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCaches,
     held::{Held, Release},
+    hub_view::{HubView, Snapshot},
+    node::Node,
     readiness::Readiness,
     words::{Labelled, is_json_that_would_break, substitute},
 };
-use super::{AnyVersionOnNode, note_choice};
+use super::note_choice;
 use crate::{output, progress::Meter, signals, units};
 
 /// How far beyond `--timeout` the last look at the leased versions may go, if a compile cache took all the time.
@@ -41,8 +46,11 @@ const FOR_A_NOTE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The version, of whose digest 12 digits will do; or NAME:TAG, hf://ORG/REPO@REVISION or a published oci:// URL, which is looked up once
+    #[arg(value_name = "NAME@DIGEST")]
+    model: AnyRef,
     #[command(flatten)]
-    version: AnyVersionOnNode,
+    node: node::Flags,
     // Hides the transfer behind the engine's start: vLLM's first token came after 50 to 52 s instead of 79 to 84.
     // Off, since a command is then started, and must be ended, if the load fails. Turn it on for any engine that takes
     // seconds to boot. See journal/early-start.md and journal/gate.md.
@@ -90,7 +98,7 @@ pub struct CannotStart {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, began) = (args.version.socket.client().checking_itself(), Instant::now());
+    let began = Instant::now();
     output::drop_notes_after(FOR_A_NOTE);
     let time_left = || args.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
     if let Some(word) = args.command.iter().find(|word| is_json_that_would_break(word)) {
@@ -99,7 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
-    let versions = [vec![Labelled { label: String::new(), model: args.version.model }], args.with].concat();
+    let versions = [vec![Labelled { label: String::new(), model: args.model }], args.with].concat();
     if let Some(at) =
         (1..versions.len()).find(|&at| versions[..at].iter().any(|it| it.label == versions[at].label))
     {
@@ -112,13 +120,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let part = part_of(&versions[0].model, args.only)?;
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
-    let models = versions.iter().map(|version| {
-        let on_progress = |progress: &Progress| meter.show(0, 0, &detail(progress));
-        client
-            .resolve_for_reader(&version.model, time_left(), on_progress)
-            .inspect(|it| note_choice(&version.model, it))
+    let mut node = Node::find(args.node, &versions[0].model)?;
+    let client = node.client.clone();
+    let found = versions.iter().map(|version| {
+        node.resolve(&version.model, time_left, &mut meter).inspect(|it| note_choice(&version.model, &it.0))
     });
-    let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
+    let (models, commits): (Vec<_>, Vec<_>) = found.collect::<anyhow::Result<_>>()?;
     let split = args.vllm.part(&client, &models[0], time_left()).map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
         tier: Some(args.tier),
@@ -132,10 +139,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let on_progress = |progress: &Progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
         caches.follow_model(progress.stage);
+        node.follow(progress);
     };
     let leases =
         client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
-    let mut leases = leases.map_err(|error| explain(error, &label))?;
+    let mut leases = leases.map_err(|error| node.explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
     models.iter().zip(&leases).filter(|it| it.1.is_retired()).for_each(|it| super::warn_of_retirement(it.0));
     if caches.wait(time_left()) {
@@ -152,6 +160,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());
+    let view = hub_view(&versions, &commits, &leases);
+    command.envs(view.iter().flat_map(HubView::variables));
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(Release::listen).transpose()?;
     let (asked, first) = (&versions[0].model, client.arriving(&models[0], &leases[0]));
@@ -173,11 +183,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, release },
+        Held { leases, release, view, _agent: node.into_own_agent() },
         awaited,
         time_left(),
         readiness,
     ))
+}
+
+/// The command can do without one, so trouble is only a warning.
+fn hub_view(versions: &[Labelled], commits: &[Option<String>], leases: &[Lease]) -> Option<HubView> {
+    let warn = |cause: &dyn std::fmt::Display| {
+        output::note(format_args!(
+            "warning: code that loads the model by its name will download it again: {cause}"
+        ));
+    };
+    let mut snapshots = Vec::new();
+    for ((version, commit), lease) in versions.iter().zip(commits).zip(leases) {
+        match (first_use::hub_name(&version.model), commit) {
+            (Some((repo, revision)), Some(commit)) => {
+                snapshots.push(Snapshot { repo, revision, commit, lease })
+            }
+            (Some((repo, _)), None) => warn(&format!("the agent cannot tell which commit of {repo} this is")),
+            (None, _) => {}
+        }
+    }
+    snapshots.first()?;
+    HubView::open(&snapshots).inspect_err(|error| warn(&format!("cannot link it into a cache: {error}"))).ok()
 }
 
 /// What `--only` asks for. A tag could move between one server's load and the next, and leave a replica with a mix.

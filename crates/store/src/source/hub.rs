@@ -63,11 +63,7 @@ struct LargeFile {
 impl Revision {
     /// The revision is looked up once, so a branch that moves meanwhile cannot give a mix.
     pub async fn list(&self, web: &Web) -> Result<Listing, StoreError> {
-        let (info, _) = retrying(|| self.describe(web, self.api("revision"))).await?;
-        let Info { sha, siblings } = web::parse(self, &info)?;
-        let commit = Self { name: sha, ..self.clone() };
-        commit.confirm(self.is_commit().then_some(&self.name))?;
-
+        let (commit, names) = self.commit(web).await?;
         let mut first = commit.api("tree");
         first.set_query(Some("recursive=true"));
         let unsound = |cause: String| StoreError::Invalid(format!("the listing of {self} {cause}"));
@@ -89,8 +85,8 @@ impl Revision {
             }
         }
         let listed: HashSet<_> = blobs.iter().flat_map(|blob| &blob.files).map(|file| &file.name).collect();
-        if let Some(Sibling { rfilename }) = siblings.iter().find(|it| !listed.contains(&it.rfilename)) {
-            return Err(unsound(format!("is cut short: it lacks {rfilename}")));
+        if let Some(name) = names.iter().find(|it| !listed.contains(it)) {
+            return Err(unsound(format!("is cut short: it lacks {name}")));
         }
         // Git has no empty folders.
         let filled: HashSet<_> =
@@ -99,6 +95,20 @@ impl Revision {
             return Err(unsound(format!("is cut short: it lacks what is in {folder}")));
         }
         Ok(Listing { folder: commit.to_string(), blobs })
+    }
+
+    /// The commit that it leads to now, and the names of its files.
+    pub async fn commit(&self, web: &Web) -> Result<(Self, Vec<String>), StoreError> {
+        let (info, _) = retrying(|| self.describe(web, self.api("revision"))).await?;
+        let Info { sha, siblings } = web::parse(self, &info)?;
+        let commit = Self { name: sha, ..self.clone() };
+        commit.confirm(self.is_commit().then_some(&self.name))?;
+        Ok((commit, siblings.into_iter().map(|it| it.rfilename).collect()))
+    }
+
+    /// Its digits, if it is a commit of the other's repository.
+    pub fn into_commit_of(self, other: &Self) -> Option<String> {
+        (self.is_commit() && self.repo == other.repo).then_some(self.name)
     }
 
     /// One page of an answer, and where the next one is.

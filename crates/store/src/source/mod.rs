@@ -3,6 +3,8 @@
 //! We cannot write there, so the manifest goes into the fleet's own store, with a record that names one
 //! commit or digest at the source. Agents then read ranges from the source as they would from the store.
 
+mod claim;
+mod commits;
 pub mod download;
 mod hub;
 mod import;
@@ -19,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{Response, StatusCode};
 use url::Url;
 
-pub use self::oci::tree;
+pub use self::{claim::Claimed, oci::tree, token::place as path_in_variable};
 use self::{
     hub::HubFile,
     oci::{layer::Layer, repository::Logins},

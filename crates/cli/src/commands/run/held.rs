@@ -17,6 +17,9 @@ use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
 use rustix::{fs::statfs, io::Errno};
 
+use super::hub_view::HubView;
+use crate::own_agent::OwnAgent;
+
 /// So that a flood holds up no signal.
 const MESSAGES_PER_LOOK: usize = 1024;
 /// A dead gate fails a call at once. One that gives no answer lives, and so has failed none of the command's.
@@ -26,6 +29,10 @@ pub struct Held {
     pub leases: Vec<Lease>,
     /// While there is one, the command has no copy of the first lease, and may end it.
     pub release: Option<Release>,
+    /// The keeper closes it.
+    pub view: Option<HubView>,
+    /// Dropped after the leases, which would keep it.
+    pub _agent: Option<OwnAgent>,
 }
 
 impl Held {

@@ -184,16 +184,17 @@ impl Child {
     }
 
     /// Ends the witness. The keeper stays if anything that the command started still runs.
-    pub fn leave(self) {
+    pub fn leave(self, held: Held) {
         drop(self.witness);
         self.keeper.leave();
+        drop(held);
     }
 
     /// Ends this process as the command ended. But it is no success if what it left had to be stopped.
-    pub fn exit_alike(self, has_stopped_others: bool) -> ! {
+    pub fn exit_alike(self, held: Held, has_stopped_others: bool) -> ! {
         let status = self.status.expect("the command has ended");
         let instead = self.told_to_end.filter(|_| has_stopped_others && self.has_succeeded());
-        self.leave();
+        self.leave(held);
         let Some(number) = status.signal().or(instead) else { process::exit(status.code().unwrap_or(1)) };
         // Our core would take the place of the command's.
         _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);

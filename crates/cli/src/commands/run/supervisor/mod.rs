@@ -101,14 +101,14 @@ pub fn supervise(
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
-            child.leave();
+            child.leave(held);
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
         if is_leaving {
             if has_left_others {
                 stop(&mut child, &descendants);
             }
-            child.exit_alike(has_left_others);
+            child.exit_alike(held, has_left_others);
         }
         child.wait(Instant::now() + BETWEEN_CHECKS);
     }

@@ -11,6 +11,7 @@ mod kept;
 pub mod process;
 
 use std::{
+    ffi::OsString,
     io::{self, ErrorKind},
     os::{
         fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
@@ -53,6 +54,8 @@ struct Orders {
     /// Each with its gate's device.
     leases: Vec<(RawFd, CheckOrder, Option<RawFd>)>,
     release: Option<(RawFd, String)>,
+    /// The lock and the path of a view of the hub's cache.
+    view: Option<(RawFd, OsString)>,
 }
 
 pub struct Keeper {
@@ -88,12 +91,18 @@ impl Keeper {
         let leases = held.leases.iter().zip(&gates).map(|(lease, gate)| {
             (lease.as_fd().as_raw_fd(), lease.check_order(), gate.as_ref().map(Gate::number))
         });
-        let orders = Orders { leases: leases.collect(), release: held.release.as_ref().map(Release::order) };
+        let orders = Orders {
+            leases: leases.collect(),
+            release: held.release.as_ref().map(Release::order),
+            view: held.view.as_ref().map(|it| (it.lock.as_raw_fd(), it.path.clone().into())),
+        };
         let image = Image::new(NAME, (ORDERS, &serde_json::to_string(&orders)?))?;
         let (line, theirs) = Line::pair()?;
         let ours = line.try_clone()?;
         let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
-        let handed = Vec::from_iter(handed.chain([orders.release.map(|it| it.0)]).flatten());
+        let handed = Vec::from_iter(
+            handed.chain([orders.release.map(|it| it.0), orders.view.map(|it| it.0)]).flatten(),
+        );
         let divide = move || {
             let keeper = getpid();
             // SAFETY: this process has one thread, and both go on to make only system calls.

@@ -1,0 +1,166 @@
+//! A Hugging Face cache for one command, in which our copy is one commit of its repository.
+//!
+//! The view is a folder of absolute links: to our files, and to all else in the user's cache. The hub's client makes only
+//! relative ones. It stays online, and asks the hub which commit a branch is at, so another commit never gets our files.
+//! What it downloads into the view moves to the user's cache when the view is closed: by the keeper, or after a kill by the
+//! next `run`. A view is in use while its folder is locked.
+
+use std::{
+    env,
+    fs::{self, File},
+    io,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf, absolute},
+};
+
+use chainload_client::Lease;
+use serde::{Deserialize, Serialize};
+
+use crate::locked_folder::{self, entries};
+
+/// The file in a view that has its [`Contents`].
+const CONTENTS: &str = ".chainload";
+
+pub struct HubView {
+    pub path: PathBuf,
+    pub lock: File,
+}
+
+pub struct Snapshot<'a> {
+    pub repo: &'a str,
+    pub revision: &'a str,
+    pub commit: &'a str,
+    pub lease: &'a Lease,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    cache: PathBuf,
+    our_commits: Vec<String>,
+}
+
+impl HubView {
+    pub fn open(snapshots: &[Snapshot]) -> io::Result<Self> {
+        let cache = users_cache()?;
+        // Machines may share a cache, and cannot see each other's locks.
+        let prefix = format!(".chainload-{}-", fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim());
+        let make_in = |parent: &Path| {
+            let is_a_view = |path: &PathBuf| name_of(path).starts_with(&prefix);
+            for view in entries(parent).filter(is_a_view) {
+                locked_folder::take_if_unused(&view).into_iter().for_each(|_lock| close(&view));
+            }
+            locked_folder::share(|| {
+                let path = parent.join(prefix.clone() + &chainload_paths::unguessable()?);
+                fs::create_dir_all(&path).map(|()| path)
+            })
+        };
+        let (path, lock) = make_in(&cache).or_else(|_| make_in(&env::temp_dir()))?;
+        let filled = fill(&path, cache, snapshots);
+        filled.inspect_err(|_| _ = fs::remove_dir_all(&path)).map(|()| Self { path, lock })
+    }
+
+    pub fn variables(&self) -> [(&str, &Path); 2] {
+        // Links to blobs that repositories share would lead nowhere from the view.
+        [("HF_HUB_CACHE", &self.path), ("HF_HUB_DISABLE_SHARED_BLOBS", Path::new("1"))]
+    }
+}
+
+/// Due once nothing uses it.
+pub fn close(view: &Path) {
+    let contents = fs::read(view.join(CONTENTS)).ok().and_then(|it| serde_json::from_slice(&it).ok());
+    if let Some(Contents { cache, our_commits }) = contents {
+        for repo in entries(view).filter(|it| is_own_folder(it) && name_of(it).contains("--")) {
+            let is_ours = |name: &str| our_commits.iter().any(|it| name.starts_with(it));
+            let is_new =
+                |commit: &str| !is_ours(commit) && is_own_folder(&repo.join("snapshots").join(commit));
+            let (refs, target) = (repo.join("refs"), cache.join(name_of(&repo)));
+            let mut files = files_in(&repo);
+            files.retain(|file| match file.starts_with(&refs) {
+                true => fs::read_to_string(file).is_ok_and(|it| is_new(&it)),
+                false => !file.iter().any(|it| is_ours(&it.to_string_lossy())),
+            });
+            // Each comes after what it names: blobs, then snapshots, then branches.
+            files.sort_by_key(|file| (file.starts_with(&refs), file.is_symlink()));
+            for file in files.iter().filter(|it| !fs::read_link(it).is_ok_and(|it| it.is_absolute())) {
+                _ = in_a_folder(&target.join(below(&repo, file)), |place| fs::rename(file, place));
+            }
+        }
+    }
+    _ = fs::remove_dir_all(view);
+}
+
+fn fill(view: &Path, cache: PathBuf, snapshots: &[Snapshot]) -> io::Result<()> {
+    let folder_of = |snapshot: &Snapshot| format!("models--{}", snapshot.repo.replace('/', "--"));
+    for snapshot in snapshots {
+        let repo = view.join(folder_of(snapshot));
+        let folder = repo.join("snapshots").join(snapshot.commit);
+        for file in snapshot.lease.files() {
+            match in_a_folder(&folder.join(file), |link| symlink(snapshot.lease.path().join(file), link)) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                linked => linked?,
+            }
+        }
+        if snapshot.revision != snapshot.commit {
+            in_a_folder(&repo.join("refs").join(snapshot.revision), |it| fs::write(it, snapshot.commit))?;
+        }
+    }
+    for name in snapshots.iter().map(folder_of) {
+        // Copies, or the client could point the user's own branch at a commit that only the view has.
+        let (theirs, ours) = (cache.join(&name).join("refs"), view.join(&name).join("refs"));
+        fs::create_dir_all(&ours)?;
+        for file in files_in(&theirs) {
+            let copy = ours.join(below(&theirs, &file));
+            _ = copy.exists() || in_a_folder(&copy, |it| fs::write(it, fs::read(&file)?)).is_ok();
+        }
+    }
+    link_the_rest(&cache, view)?;
+    let our_commits = snapshots.iter().map(|it| it.commit.to_owned()).collect();
+    fs::write(view.join(CONTENTS), serde_json::to_vec(&Contents { cache, our_commits })?)
+}
+
+fn link_the_rest(theirs: &Path, ours: &Path) -> io::Result<()> {
+    for entry in entries(theirs).filter(|it| !name_of(it).starts_with(CONTENTS)) {
+        let link = ours.join(below(theirs, &entry));
+        match symlink(&entry, &link) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            Err(_) if is_own_folder(&link) => link_the_rest(&entry, &link)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Where `huggingface_hub` has it.
+fn users_cache() -> io::Result<PathBuf> {
+    let places = [
+        ("HF_HUB_CACHE", ""),
+        ("HUGGINGFACE_HUB_CACHE", ""),
+        ("HF_HOME", "hub"),
+        ("XDG_CACHE_HOME", "huggingface/hub"),
+    ];
+    let named =
+        places.iter().find_map(|(name, below)| Some(chainload_store::path_in_variable(name)?.join(below)));
+    let usual = || Some(env::home_dir()?.join(".cache/huggingface/hub"));
+    absolute(named.or_else(usual).ok_or_else(|| io::Error::other("HOME is not set"))?)
+}
+
+/// It follows no link.
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    entries(folder).flat_map(|it| if is_own_folder(&it) { files_in(&it) } else { vec![it] }).collect()
+}
+
+fn in_a_folder(path: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    make(path).or_else(|_| path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| make(path)))
+}
+
+fn is_own_folder(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_dir())
+}
+
+fn below<'a>(folder: &Path, path: &'a Path) -> &'a Path {
+    path.strip_prefix(folder).expect("it was found there")
+}
+
+fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into()
+}

@@ -1,0 +1,55 @@
+//! Which commit of the hub a version is, so that the hub's own client can be led to our copy.
+//!
+//! A version that is read at the hub has its commit in its record. For a copy in the store, it is in
+//! `.chainload/commits/DIGEST@HASH`, where the hash is of the URL with its branch.
+
+use chainload_model::{Digest, ModelRef};
+
+use super::{canonical, hub::Revision};
+use crate::{Store, StoreError, backend::OWN_FOLDER, moves::Moves, record::record_path, retry::retrying};
+
+const MAX_NOTE_BYTES: usize = 1024;
+
+impl Store {
+    /// The URL of the commit that an `hf://` URL leads to now.
+    pub async fn url_of_commit(&self, url: &str) -> Result<String, StoreError> {
+        Ok(url.parse::<Revision>()?.commit(&self.sources.web).await?.0.to_string())
+    }
+
+    /// Makes `url` stand for a version that was published from [`Self::url_of_commit`].
+    pub async fn name_by_branch(&self, url: &str, commit: &str, model: &ModelRef) -> Result<(), StoreError> {
+        if canonical(url)? == commit {
+            return Ok(());
+        }
+        self.commits(model).write(key(url)?, commit.to_owned()).await?;
+        self.note_origin(url, model).await
+    }
+
+    /// The commit from which `model` was published under this `hf://` URL, if the store says.
+    pub async fn commit_of(&self, url: &str, model: &ModelRef) -> Result<Option<String>, StoreError> {
+        let asked = url.parse::<Revision>()?;
+        let commit_in = |text: &str| text.parse::<Revision>().ok()?.into_commit_of(&asked);
+        if let commit @ Some(_) = commit_in(url) {
+            return Ok(commit);
+        }
+        let notes = self.commits(model);
+        let path = notes.path(key(url)?);
+        match retrying(|| self.read_whole(&path, MAX_NOTE_BYTES)).await {
+            Ok(note) => Ok(commit_in(&String::from_utf8_lossy(&note))),
+            Err(error) if notes.may_mean_absent(&error) => {
+                Ok(retrying(|| self.record(model)).await?.places().find_map(|it| commit_in(&it.folder)))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// They are as private as the record.
+    fn commits(&self, model: &ModelRef) -> Moves<'_> {
+        let head = format!("{OWN_FOLDER}/commits/{}", model.digest);
+        Moves { store: self, head, forerunner: record_path(model) }
+    }
+}
+
+pub(super) fn key(url: &str) -> Result<Digest, StoreError> {
+    Ok(Digest::of(canonical(url)?.as_bytes()))
+}

@@ -1,0 +1,36 @@
+# From a hub's name to a running command
+
+**The problem.** Tried as a new user would, 0.3.0 took seven commands and six concepts to get from a Hugging Face name to a token. Publishing and the first load each
+downloaded the model, and `from_pretrained("org/name")` under `run` then downloaded it a third time, in silence. Unless a number is given, the options below were weighed on paper.
+
+## Who publishes, and where
+
+| option | verdict |
+| --- | --- |
+| The agent publishes | Agents must manage with a store that they cannot write. |
+| Hash while loading into memory | No digest is known until the end, so nothing could be relayed or leased. The model would be downloaded again after each idle spell. |
+| **`run` starts `publish --upload --once`** | Chosen. One download, onto a disk, and all else is the ordinary load. It is a child process, since a thread left in `run` could take the command's signals. |
+
+For a crowd, one publisher must win. A `flock` does not reach a bucket, nor across some shared mounts. The numbered moves that tags use need no conditional write, but
+a crowd may leave a number with no winner. So the claim is a file that is created only if absent, and rewritten every 2 s. A waiter that can see the holder's process
+takes over as soon as that has died, and deletes its half-made copy. Others wait 15 s, and delete nothing. A holder that wakes up late takes the version that was named first.
+
+The branch is looked up once and the commit is published. Only then is the branch made to stand for it, so a reader that sees the name also finds its commit.
+
+## The agent of one user, or of one job
+
+It is the ordinary agent, in one folder of `/dev/shm`, with two locks and no further process. A minder that restarts the agent would itself need minding. Instead a `run` that
+finds no agent starts one, and any such agent deletes its user's abandoned folders. A job's last `run` on a node stops the agent itself, since a scheduler kills what is left.
+
+**Wrong guess:** that a job's registry folder would be empty once all had left. Entries stay, so that numbers keep rising. Each node now leaves a mark of its own.
+
+## Code that loads by name
+
+| option | verdict |
+| --- | --- |
+| A cache with only our model, and `HF_HUB_OFFLINE=1` | An earlier attempt built this. It breaks any program that fetches a second model. |
+| Links in the user's own cache | Programs outside `run` would read them with no lease, and they dangle after an eviction. |
+| A proxy as `HF_ENDPOINT`, which fixes the branch | It is the only way to hold `main` still while online. But the user's token and every upload would pass through us, and clients look for a commit's files in the cache anyway. |
+| **A view: links to our files, and to all else in the user's cache** | Chosen. The client stays online, and only the commit that we have leads to us. |
+
+The price is that a branch which has moved gives the code its newer commit, as it would without us. The view lies inside the user's cache, so that what the command downloads can be moved there by `rename`.
