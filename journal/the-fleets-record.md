@@ -22,7 +22,7 @@ One node that an autoscaler had removed made `prefetch` wait 60 s and fail. Five
 - **An order is carried out once, and is no standing ban.** A ban would have to refuse a `run`, or evict after each. Going through the local `pin` and `evict` also leaves one list of pins, which a local command can still change.
 - **Lifetimes are countdowns, and the lowest wins.** etcd's leases have no like in a directory or in Kubernetes. Dates would let one wrong clock end a rollout everywhere. The price is that time with no agent running does not count, and that a full etcd now refuses a cancellation.
 - **Each secret has its own line.** With one line, an agent with a wrong secret either destroys the record or fights over it. A rule that the higher claimed number may overwrite still let one misconfigured member lock out the rest.
-- **A copy goes only to a registry that names its former address.** That lets agents repair a backup at other URLs, and keeps a drill's changes out of the original. A second move, to a backup from before the first, loses the changes in between.
+- **A copy goes to a record that names an address which its agent has had, but not back to an earlier address.** That lets agents repair backups at other URLs, and keeps a drill's changes out of the original. At first it went only to a record that named the last address, which lost changes at a second move ([F27](bugs/F27-second-restore-at-new-urls-sets-the-record-back.md)).
 - **A moved tag has its own key.** If an agent rewrote the declaration, one that had yet to hear of a later `apply` could undo it.
 - **A shared directory goes by renewals between machines, and by locks within one.** Many cluster file systems are mounted with local locks, where every other machine would look dead. No real one has been tried.
 - **An agent also goes by its driver's last report.** We first repaired only when a report changed. A restore within 50 ms of a write then left the report as it was, and the write was never put back: 22 runs of 48 on a busy machine.
@@ -46,6 +46,7 @@ Dropping stamps altogether would let an order that returns after a restore undo 
 - **Two acts in one absence.** A node that is cut off sees the same messages whether its local act came before an order or after it. Only clocks differ between the two, so dates decide there.
 - **After a restore.** A node that missed a command, and finds a backup from before it, sees just what it would see had the command never been given. Waiting for a witness would stop every fleet in which a node has gone for good.
 - **One address and one secret.** An agent that finds an unknown record there sees just what it would see had its own registry been emptied, and begun again by a new agent. Refusing to merge would lose confirmed commands in that case.
+- **Back to an earlier address.** An agent that goes from A to a copy at B, and back to an old record at A, sees the same whether B was a drill or the real fleet. We take it for a drill, and a move on to a new address for a restore. An agent that first joined at B cannot tell a backup of A from A itself under another name, so it brings nothing to either.
 
 In each, the worst is a wrong pin or a cached copy too many or too few. Orders go through the local `evict`, which spares leases, and the record never writes to the store. `gc` frees only what has been unneeded for a whole grace.
 

@@ -18,6 +18,9 @@ pub struct Replica {
 pub struct Memory {
     /// Hashes of the addresses that this agent was given.
     addresses: BTreeSet<String>,
+    /// Those from which it has brought the record.
+    #[serde(default)]
+    earlier: BTreeSet<String>,
     /// Its secrets, by their seals of nothing. Earlier releases kept none.
     secrets: Option<Vec<String>>,
     record: Record,
@@ -27,8 +30,8 @@ impl Memory {
     pub fn new(addresses: &[String], record: Record) -> Self {
         Self {
             addresses: addresses.iter().map(|it| Digest::of(it.as_bytes()).short()).collect(),
-            secrets: None,
             record,
+            ..Self::default()
         }
     }
 }
@@ -44,6 +47,7 @@ impl Replica {
         };
         if let Some(memory) = former.take_if(is_ours) {
             own.record.merge(&memory.record);
+            own.earlier = memory.earlier;
         }
         Self { own, former }
     }
@@ -61,8 +65,8 @@ impl Replica {
         (!self.own.record.entries.is_empty()).then(|| Memory { secrets: Some(secrets), ..self.own.clone() })
     }
 
-    /// A backup names the addresses at which it was taken, while the original knows none of its copies' addresses. So an
-    /// agent brings what it knows to a restored registry, and never from a drill to the real one.
+    /// A backup names the addresses at which it was taken. An agent brings what it knows to one from any address that it
+    /// has had, but not back to such an address, so a drill's changes stay out of the original.
     pub fn hear(&mut self, stored: &Record) {
         self.glimpse(stored);
         self.former = None;
@@ -72,9 +76,16 @@ impl Replica {
     /// For a record under another secret, while there is none under ours. If it is of the fleet that we remember, that
     /// has changed its secret all at once. Nothing is taken from it.
     pub fn glimpse(&mut self, stored: &Record) {
-        let is_restored =
-            |it: &mut Memory| it.record.fleet == stored.fleet && !it.addresses.is_disjoint(&stored.addresses);
-        self.former.take_if(is_restored).inspect(|it| self.own.record.merge(&it.record));
+        let names = |addresses: &BTreeSet<_>| !addresses.is_disjoint(&stored.addresses);
+        let is_restored = |it: &mut Memory| {
+            let is_back =
+                it.earlier.iter().chain(&it.record.addresses).any(|it| self.own.addresses.contains(it));
+            it.record.fleet == stored.fleet && (names(&it.addresses) || names(&it.earlier) && !is_back)
+        };
+        if let Some(it) = self.former.take_if(is_restored) {
+            self.own.record.merge(&it.record);
+            self.own.earlier = &it.earlier | &it.addresses;
+        }
     }
 
     pub fn number_above(&mut self, number: u64) {

@@ -154,11 +154,13 @@ fn edits_follow_an_agent_to_a_restored_registry_but_not_from_a_drill_or_to_anoth
     let (mut agent, mut real, mut foreign) = (at("real", None), None, None);
     write(&mut at("foreign", None), &mut foreign, 1, |_| {});
     write(&mut agent, &mut real, 2, |it| it.put("before".into(), json!(1), None));
-    let mut copy = real.clone();
+    let [mut copy, mut second] = [real.clone(), real.clone()];
     write(&mut agent, &mut real, 3, |it| it.end("before".into()));
     let mut moved = at("copy", saved(&agent));
     write(&mut moved, &mut copy, 4, |it| it.put("drill".into(), json!(1), None));
     assert_eq!(json!(moved.record().wishes()), json!({"drill": 1}));
+    write(&mut at("second", saved(&moved)), &mut second, 5, |_| {});
+    assert_eq!(second.unwrap().wishes(), moved.record().wishes());
     for (address, stored) in [("real", &mut real), ("foreign", &mut foreign), ("new", &mut None)] {
         write(&mut at(address, saved(&moved)), stored, 5, |_| {});
         assert_eq!(stored.as_ref().unwrap().wishes(), Wishes::new(), "{address}");

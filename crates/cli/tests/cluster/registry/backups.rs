@@ -98,8 +98,7 @@ fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fle
     wait_until("the copy has caught up", || wanted(&cluster, 1) == [&*new])?;
     drop(agent);
     let agent = move_to(0, &second)?;
-    let found = wanted(&cluster, 0);
-    chainload_abilities::known_bug("F27", "it is set back", || assert_eq!(found, [new], "it is set back"));
+    assert_eq!(wanted(&cluster, 0), [new], "it is set back");
     drop(agent);
     let _agent = move_to(0, &stranger)?;
     assert_eq!(wanted(&cluster, 0), [""; 0]);
