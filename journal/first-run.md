@@ -34,3 +34,17 @@ finds no agent starts one, and any such agent deletes its user's abandoned folde
 | **A view: links to our files, and to all else in the user's cache** | Chosen. The client stays online, and only the commit that we have leads to us. |
 
 The price is that a branch which has moved gives the code its newer commit, as it would without us. The view lies inside the user's cache, so that what the command downloads can be moved there by `rename`.
+
+## Leases that change under a running command
+
+`--on-change` and `--release-when-ready` are each one thread in `run`. A later lease goes to the keeper as a descriptor, so what outlives `run` keeps the version that it was told to read.
+
+After a failed command the engine may be reading either version, as when `curl` has timed out and the server goes on. Letting go of the new one would be a guess. Keeping every version that has failed
+fills the tier. So at most two are held, and the engine is told to go back before a third is loaded.
+
+A release looks only at the command's own processes. Looking at all of them would find the agent, and other servers with leases of their own. Missing one is safe, since eviction only unlinks.
+
+## Not built: `{}` as a real directory
+
+`model_signing` and `ollama create` refuse our path, which is a link. But that path must name the model, stay the same when its copy moves between tiers, and be the same with and without a gate. Only a link or a mount does all that,
+and mounts need root. Hard links cannot be made to immutable files. The manual gives `realpath`.

@@ -267,6 +267,8 @@ def test_a_fleet_gets_one_version_from_one_download(hub: Hub, machine: Machine, 
     go.set()
     assert {output_of(it) for it in runs} == {fingerprint(files)}
     assert sent(hub) <= size(files) + PROBE_BYTES
+    lookups = [it for it in hub.site.log if it.path.endswith("/model.safetensors")]
+    assert len(lookups) == 2, "one to read it, and one to learn whether it needs a login"
 
 
 def test_a_frozen_download_is_taken_over(hub: Hub, machine: Machine) -> None:

@@ -7,7 +7,9 @@ pub mod first_use;
 mod held;
 mod hub_view;
 mod node;
+mod on_change;
 mod readiness;
+mod release_when_ready;
 mod second_look;
 pub mod supervisor;
 mod vllm;
@@ -28,9 +30,10 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCaches,
-    held::{Held, Release},
+    held::{Held, Leases, Release},
     hub_view::{HubView, Snapshot},
     node::Node,
+    on_change::OnChange,
     readiness::Readiness,
     words::{Labelled, is_json_that_would_break, substitute},
 };
@@ -81,6 +84,16 @@ pub struct Args {
     /// Ask this URL of the command's until it answers with success, and record that time for `chainload history`
     #[arg(long, env = "CHAINLOAD_READY_URL", value_name = "URL", value_parser = readiness::parse_url)]
     ready_url: Option<reqwest::Url>,
+    // The node can then evict a model that its engine has copied, which frees as much memory as the model has. Off, since
+    // a restart is then cold if it has. Turn it on where memory is short. See journal/first-run.md.
+    /// End the lease once --ready-url has answered, and the command has no file of the model open or mapped
+    #[arg(long, env = "CHAINLOAD_RELEASE_WHEN_READY", value_parser = BoolishValueParser::new())]
+    release_when_ready: bool,
+    // A new version costs a reload and no restart, with any engine. Off, since whoever may move the tag then changes a
+    // live server. Turn it on if the engine can load another directory. See journal/first-run.md.
+    /// When NAME:TAG moves, load the new version and run this shell command, with its directory in place of {}. The old lease ends once that succeeds
+    #[arg(long, env = "CHAINLOAD_ON_CHANGE", value_name = "COMMAND")]
+    on_change: Option<OsString>,
     #[command(flatten)]
     compile_cache: compile_cache::Flags,
     #[command(flatten)]
@@ -97,6 +110,25 @@ pub struct CannotStart {
     pub source: io::Error,
 }
 
+impl Args {
+    fn objection(&self) -> Option<&'static str> {
+        let followers = usize::from(self.vllm.follow) + usize::from(self.on_change.is_some());
+        if followers + usize::from(self.release_when_ready) > 1 {
+            Some("give only one of --follow, --on-change and --release-when-ready")
+        } else if self.release_when_ready && self.ready_url.is_none() {
+            Some("--release-when-ready needs --ready-url")
+        } else if self.on_change.as_ref()?.to_string_lossy().trim().is_empty() {
+            Some("the command of --on-change is empty")
+        } else if vllm::tag(&self.model).is_none() {
+            Some("--on-change needs the model as NAME:TAG")
+        } else if self.vllm.poll_interval < vllm::LEAST_POLL_INTERVAL {
+            Some("--poll-interval must be at least 100ms")
+        } else {
+            (!std::path::Path::new(on_change::SHELL).exists()).then_some("--on-change needs /bin/sh")
+        }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     output::drop_notes_after(FOR_A_NOTE);
@@ -105,6 +137,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let cause = format!(
             "the model's directory would replace the {{}} in {word:?}; write {{{{}}}} for an empty object"
         );
+        return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
+    }
+    if let Some(cause) = args.objection() {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     let versions = [vec![Labelled { label: String::new(), model: args.model }], args.with].concat();
@@ -169,7 +204,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         vllm::Launch { asked, first, others: &models[1..], options: &options, release: release.as_ref() };
     args.vllm.apply(&mut command, launch);
     // A lease that is to end before the command does must have no copies.
-    leases.iter().skip(release.is_some().into()).try_for_each(hand_down)?;
+    let ending = if args.release_when_ready {
+        leases.len()
+    } else {
+        (release.is_some() || args.on_change.is_some()).into()
+    };
+    leases.iter().skip(ending).try_for_each(hand_down)?;
     let mut awaited = Vec::new();
     if args.early {
         let arriving: Vec<_> =
@@ -179,14 +219,39 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             awaited = arriving;
         }
     }
-    let readiness = args.ready_url.map(|url| Readiness { url, agent: client, model: models[0].clone() });
+    let arriving = Vec::from_iter(
+        models.iter().zip(&leases).take(awaited.len()).map(|(model, lease)| client.arriving(model, lease)),
+    );
+    let leases = Leases::new(leases)?;
+    let readiness =
+        args.ready_url.map(|url| Readiness { url, agent: client.clone(), model: models[0].clone() });
+    let to_release = args.release_when_ready.then(|| leases.clone());
+    let on_change = args.on_change.map(|command| OnChange {
+        agent: client,
+        tag: versions[0].model.clone(),
+        command,
+        tier: args.tier,
+        poll_interval: args.vllm.poll_interval,
+        leases: leases.clone(),
+        serving: on_change::Version::new(&models[0], &leases.all()[0]),
+        tried: None,
+    });
+    let beside = (readiness.is_some() || on_change.is_some()).then_some(move |command| {
+        let is_ready = readiness.is_none_or(|it| it.wait().is_ok());
+        // If the weights never come, the supervisor stops the command.
+        let has_weights = || arriving.iter().all(|it| it.wait(None, |_| {}).is_ok());
+        if let Some(leases) = to_release.filter(|_| is_ready && has_weights()) {
+            release_when_ready::release(&leases, &command);
+        }
+        on_change.filter(|_| has_weights()).map_or((), |it| it.follow())
+    });
     Err(supervisor::supervise(
         command,
         words.len(),
         Held { leases, release, view, _agent: node.into_own_agent() },
         awaited,
         time_left(),
-        readiness,
+        beside,
     ))
 }
 

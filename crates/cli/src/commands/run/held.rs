@@ -8,16 +8,17 @@ use std::{
         unix::net::{SocketAddr, UnixDatagram},
     },
     path::Path,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
 
 use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
+use parking_lot::Mutex;
 use rustix::{fs::statfs, io::Errno};
 
-use super::hub_view::HubView;
+use super::{hub_view::HubView, supervisor::keeper::changes};
 use crate::own_agent::OwnAgent;
 
 /// So that a flood holds up no signal.
@@ -26,7 +27,7 @@ const MESSAGES_PER_LOOK: usize = 1024;
 const FOR_A_GATE: Duration = Duration::from_secs(5);
 
 pub struct Held {
-    pub leases: Vec<Lease>,
+    pub leases: Leases,
     /// While there is one, the command has no copy of the first lease, and may end it.
     pub release: Option<Release>,
     /// The keeper closes it.
@@ -38,30 +39,86 @@ pub struct Held {
 impl Held {
     pub fn release(&mut self) {
         if self.release.take().is_some() {
-            self.leases.remove(0);
+            self.leases.0.all.lock().remove(0);
         }
     }
 
     /// For the lease with this descriptor.
     pub fn lost_gate(&self, lease: RawFd) -> Error {
-        let lease = self.leases.iter().find(|it| it.as_fd().as_raw_fd() == lease);
+        let lease = self.leases.all().into_iter().find(|it| it.as_fd().as_raw_fd() == lease);
         Error::GateLost { path: lease.map(|it| it.path().into()).unwrap_or_default() }
     }
 
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
-        self.leases.iter().try_for_each(Lease::check)
+        self.leases.0.failure.lock().take().map_or(Ok(()), Err)?;
+        self.leases.all().iter().try_for_each(|it| it.check())
     }
 
     /// Due before a success is reported.
     pub fn look_last(&self) -> Result<(), Error> {
+        let leases = self.leases.all();
         // A dying gate fails its calls a moment before its FIFO shows anything.
-        if let Some(path) = self.leases.iter().map(Lease::path).find(|it| is_in_a_dead_gate(it)) {
+        if let Some(path) = leases.iter().map(|it| it.path()).find(|it| is_in_a_dead_gate(it)) {
             return Err(Error::GateLost { path: path.into() });
         }
         // First too, since the agent mends the path when it is asked.
         self.check()?;
-        self.leases.iter().try_for_each(Lease::look_last).and_then(|()| self.check())
+        leases.iter().try_for_each(|it| it.look_last()).and_then(|()| self.check())
+    }
+}
+
+/// A thread may change them while the command runs. The keeper then does the same.
+#[derive(Clone)]
+pub struct Leases(Arc<Shared>);
+
+struct Shared {
+    all: Mutex<Vec<Arc<Lease>>>,
+    failure: Mutex<Option<Error>>,
+    /// Our end and the keeper's, of the socket for [`changes`].
+    ends: (UnixDatagram, UnixDatagram),
+}
+
+impl Leases {
+    pub fn new(leases: Vec<Lease>) -> io::Result<Self> {
+        let all = Mutex::new(leases.into_iter().map(Arc::new).collect());
+        Ok(Self(Arc::new(Shared { all, failure: Mutex::default(), ends: UnixDatagram::pair()? })))
+    }
+
+    pub fn all(&self) -> Vec<Arc<Lease>> {
+        self.0.all.lock().clone()
+    }
+
+    pub fn add(&self, lease: Lease) -> io::Result<()> {
+        changes::add(&self.0.ends.0, &lease).map(|()| self.0.all.lock().push(lease.into()))
+    }
+
+    /// By its descriptor.
+    pub fn end(&self, lease: RawFd) -> io::Result<()> {
+        changes::end(&self.0.ends.0, lease)?;
+        self.0.all.lock().retain(|it| it.as_fd().as_raw_fd() != lease);
+        Ok(())
+    }
+
+    /// Has the command stopped.
+    pub fn fail(&self, error: Error) {
+        *self.0.failure.lock() = Some(error);
+    }
+
+    /// Whether a thread has them.
+    pub fn may_change(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    pub fn keepers_end(&self) -> RawFd {
+        self.0.ends.1.as_raw_fd()
+    }
+}
+
+/// A thread that has them may never end.
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.leases.0.all.lock().clear();
     }
 }
 

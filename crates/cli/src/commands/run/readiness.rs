@@ -1,6 +1,6 @@
-//! `--ready-url`: tells the agent when the engine first answers, for `chainload history`. It never affects the command.
+//! `--ready-url`: tells the agent when the engine first answers, for `chainload history`.
 
-use std::{thread, time::Duration};
+use std::time::Duration;
 
 use chainload_client::{Client, Error, ModelRef};
 use reqwest::Url;
@@ -24,14 +24,9 @@ pub fn parse_url(text: &str) -> Result<Url, &'static str> {
 }
 
 impl Readiness {
-    /// Signals must be blocked by now, since this starts a thread.
-    pub fn watch(self) {
-        _ = thread::Builder::new().spawn(move || {
-            tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?
-                .block_on(self.tell_once_ready())
-        });
+    /// Until the engine has answered, and the agent has been told.
+    pub fn wait(self) -> anyhow::Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(self.tell_once_ready())
     }
 
     async fn tell_once_ready(self) -> anyhow::Result<()> {

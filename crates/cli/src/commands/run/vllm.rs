@@ -15,7 +15,7 @@ const VARIABLE: &str = "_CHAINLOAD_VLLM";
 const SPLIT_VARIABLE: &str = "_CHAINLOAD_SPLIT";
 const FOLLOWER: &str = "--middleware=chainload.vllm.following.Follower";
 const ADAPTERS: &str = "--middleware=chainload.vllm.adapters.Adapters";
-const LEAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const LEAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -25,10 +25,10 @@ pub struct Flags {
     /// Have `vllm serve` swap to each version that NAME:TAG moves to, without a restart
     #[arg(long, env = "CHAINLOAD_FOLLOW", value_parser = BoolishValueParser::new())]
     pub follow: bool,
-    /// With --follow, how often to read the tag
+    /// With --follow or --on-change, how often to read the tag
     #[arg(long, env = "CHAINLOAD_POLL_INTERVAL", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = units::parse_duration)]
-    poll_interval: Duration,
+    pub poll_interval: Duration,
     /// With --follow, how long new requests may wait for running ones; after that, the swap is put off
     #[arg(long, env = "CHAINLOAD_DRAIN_TIMEOUT", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = units::parse_duration)]
@@ -118,7 +118,7 @@ fn is_plug_in_left_out() -> bool {
     env::var("VLLM_PLUGINS").is_ok_and(|names| names.split(',').all(|name| name != "chainload"))
 }
 
-fn tag(model: &AnyRef) -> Option<&str> {
+pub fn tag(model: &AnyRef) -> Option<&str> {
     match model {
         AnyRef::Movable(text) if !text.contains("://") => Some(text),
         _ => None,

@@ -19,6 +19,7 @@ use super::helper;
 /// One that has gained privileges cannot be killed, and may go on forking.
 const ROUNDS_OF_KILLS: usize = 4;
 
+#[derive(Clone)]
 pub struct Descendants {
     /// What a script had started before it became `run`, such as a `tee` of its log. They are not the command's.
     older: Vec<Process>,
@@ -48,6 +49,11 @@ impl Descendants {
 
     pub fn remain(&self) -> io::Result<bool> {
         Ok(!self.list()?.is_empty())
+    }
+
+    /// As /proc numbers them.
+    pub fn pids(&self) -> io::Result<Vec<u32>> {
+        Ok(self.list()?.into_iter().map(|it| it.pid).collect())
     }
 
     pub fn signal(&self, signal: Signal) -> io::Result<()> {

@@ -4,10 +4,10 @@
 //! It takes one thread, one more for each version until that is whole, and two idle [`helper`] processes.
 
 mod child;
-mod descendants;
+pub mod descendants;
 pub mod helper;
 pub mod inherited;
-mod keeper;
+pub mod keeper;
 mod title;
 mod witness;
 
@@ -26,7 +26,7 @@ use self::{
     child::{Child, Trouble},
     descendants::Descendants,
 };
-use super::{CannotStart, detail, explain, held::Held, readiness::Readiness};
+use super::{CannotStart, detail, explain, held::Held};
 use crate::{exit, output, progress::Meter};
 
 /// Between SIGTERM and SIGKILL.
@@ -40,13 +40,14 @@ const FOR_THE_LOG: Duration = Duration::from_millis(250);
 const CHANGED: &str = "stopping the command, because its model has changed";
 
 /// Returns only if the command cannot be started. `words_given` of its words are on our own command line.
+/// `beside` runs on a thread once the command has started.
 pub fn supervise(
     command: Command,
     words_given: usize,
     mut held: Held,
     versions: Vec<Arriving>,
     timeout: Option<Duration>,
-    readiness: Option<Readiness>,
+    beside: Option<impl FnOnce(Descendants) + Send + 'static>,
 ) -> anyhow::Error {
     let (descendants, program) = (Descendants::from_now_on(), command.get_program().into());
     let mut child = match Child::spawn(command, &held) {
@@ -69,8 +70,15 @@ pub fn supervise(
             _ = report.send(error);
         }
     }
+    if let Some(work) = beside {
+        let command = descendants.clone();
+        if let Err(error) = thread::Builder::new().spawn(move || work(command)) {
+            output::note(format_args!(
+                "warning: cannot start a thread, so the command is left as it is: {error}"
+            ));
+        }
+    }
     drop(report);
-    readiness.into_iter().for_each(Readiness::watch);
     loop {
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);
@@ -79,8 +87,8 @@ pub fn supervise(
             held.release();
         }
         // What the command has left is watched until its weights are there, or else it is stopped now.
-        // A launcher's server that follows a tag is waited for until its first swap.
-        let needs_us = is_arriving || held.release.is_some() && child.is_done();
+        // A launcher's server that follows a tag is waited for until its first swap, or for as long as we follow it.
+        let needs_us = is_arriving || (held.release.is_some() || held.leases.may_change()) && child.is_done();
         let has_left_others = child.has_ended() && needs_us && descendants.remain().unwrap_or(false);
         let is_leaving = child.has_ended() && !(has_left_others && child.is_done());
         let is_success = child.has_succeeded() && (is_leaving || !is_arriving);

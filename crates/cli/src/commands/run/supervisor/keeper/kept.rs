@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    os::fd::{AsRawFd, OwnedFd},
+    os::fd::{OwnedFd, RawFd},
 };
 
 use chainload_cache::keeper_locks;
@@ -11,21 +11,24 @@ use chainload_client::{Check, CheckOrder, Error};
 use super::gate::Gate;
 
 pub struct Kept {
+    /// Of its descriptor in `run`.
+    pub number: RawFd,
     lock: File,
     check: Check,
     gate: Option<Gate>,
 }
 
 impl Kept {
-    pub fn new(lock: File, order: &CheckOrder, device: Option<File>) -> Self {
+    pub fn new(number: RawFd, lock: File, order: &CheckOrder, device: Option<File>) -> Self {
         let check = order.accept();
         keeper_locks::take(&lock);
-        Self { lock, gate: device.and_then(|it| Gate::with(&check, OwnedFd::from(it).into())), check }
+        Self { number, lock, gate: device.and_then(|it| Gate::with(&check, OwnedFd::from(it).into())), check }
     }
 
-    /// Its descriptor, which is the same in `run`.
-    pub fn number(&self) -> u32 {
-        self.lock.as_raw_fd() as u32
+    /// One that comes while the command runs. Only we then have its gate's device.
+    pub fn added(number: RawFd, lock: File, order: &CheckOrder) -> Self {
+        let kept = Self::new(number, lock, order, None);
+        Self { gate: Gate::of(&kept.check), ..kept }
     }
 
     pub fn check(&self) -> Result<(), Error> {

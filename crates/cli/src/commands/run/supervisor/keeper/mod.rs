@@ -6,6 +6,7 @@
 
 #![expect(unsafe_code, reason = "the standard library cannot start two processes in a line")]
 
+pub mod changes;
 mod gate;
 mod kept;
 pub mod process;
@@ -53,6 +54,7 @@ const GATE_LOST: u32 = 5;
 struct Orders {
     /// Each with its gate's device.
     leases: Vec<(RawFd, CheckOrder, Option<RawFd>)>,
+    changes: RawFd,
     release: Option<(RawFd, String)>,
     /// The lock and the path of a view of the hub's cache.
     view: Option<(RawFd, OsString)>,
@@ -86,13 +88,15 @@ impl Keeper {
         held: &Held,
         prepare: impl FnMut() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let gates = Vec::from_iter(held.leases.iter().map(|it| Gate::of(&it.check_order().accept())));
+        let leases = held.leases.all();
+        let gates = Vec::from_iter(leases.iter().map(|it| Gate::of(&it.check_order().accept())));
         gates.iter().flatten().try_for_each(Gate::hand_down)?;
-        let leases = held.leases.iter().zip(&gates).map(|(lease, gate)| {
+        let leases = leases.iter().zip(&gates).map(|(lease, gate)| {
             (lease.as_fd().as_raw_fd(), lease.check_order(), gate.as_ref().map(Gate::number))
         });
         let orders = Orders {
             leases: leases.collect(),
+            changes: held.leases.keepers_end(),
             release: held.release.as_ref().map(Release::order),
             view: held.view.as_ref().map(|it| (it.lock.as_raw_fd(), it.path.clone().into())),
         };
@@ -101,7 +105,9 @@ impl Keeper {
         let ours = line.try_clone()?;
         let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
         let handed = Vec::from_iter(
-            handed.chain([orders.release.map(|it| it.0), orders.view.map(|it| it.0)]).flatten(),
+            handed
+                .chain([Some(orders.changes), orders.release.map(|it| it.0), orders.view.map(|it| it.0)])
+                .flatten(),
         );
         let divide = move || {
             let keeper = getpid();

@@ -23,7 +23,11 @@ use rustix::{
     process::{Signal, WaitOptions, wait},
 };
 
-use super::{GATE_LOST, ORDERS, Orders, RELEASED, Release, SIGNAL, SIGNAL_OUTSIDE, STATUS, kept::Kept};
+use super::{
+    GATE_LOST, ORDERS, Orders, RELEASED, Release, SIGNAL, SIGNAL_OUTSIDE, STATUS,
+    changes::{self, Change},
+    kept::Kept,
+};
 use crate::commands::run::supervisor::{
     GRACE,
     descendants::Descendants,
@@ -49,16 +53,18 @@ struct Keeping {
 }
 
 pub fn serve(line: Line) -> io::Result<()> {
-    let Orders { leases, release, view } = serde_json::from_str(&env::var(ORDERS).unwrap_or_default())?;
+    let Orders { leases, changes, release, view } =
+        serde_json::from_str(&env::var(ORDERS).unwrap_or_default())?;
     let locks = leases.iter().map(|it| inherited::take(it.0).ok_or(io::ErrorKind::NotFound));
     let locks = locks.collect::<Result<Vec<_>, _>>()?;
     let devices = Vec::from_iter(leases.iter().map(|it| it.2.and_then(inherited::take)));
     let release =
         release.and_then(|(socket, word)| Some(Release::adopt(inherited::take(socket)?.into(), word)));
+    let changes = inherited::take(changes).ok_or(io::ErrorKind::NotFound)?;
     let view = view.map(|(lock, path)| (inherited::take(lock), path));
     // Before the record locks are taken, which any close of their files would end.
     let _inherited_leases = inherited::close_all_but_leases();
-    let keep = |((lock, device), it): (_, &(_, _, _))| Kept::new(lock, &it.1, device);
+    let keep = |((lock, device), it): (_, &(_, _, _))| Kept::new(it.0, lock, &it.1, device);
     let leases = Vec::from_iter(locks.into_iter().zip(devices).zip(&leases).map(keep));
     let runs_group = getpgrp();
     leave(runs_group)?;
@@ -88,6 +94,12 @@ pub fn serve(line: Line) -> io::Result<()> {
         if keeping.release.take_if(|it| it.has_come()).is_some() {
             keeping.leases.remove(0);
             keeping.tell(RELEASED, 0);
+        }
+        while let Some(change) = changes::receive(&changes) {
+            match change {
+                Change::Add(number, lock, order) => keeping.leases.push(Kept::added(number, lock, &order)),
+                Change::End(number) => keeping.leases.retain(|it| it.number != number),
+            }
         }
         keeping.check();
         let mut sources = vec![PollFd::new(&exits, PollFlags::IN)];
@@ -155,7 +167,7 @@ impl Keeping {
             match lease.check() {
                 Err(Error::GateLost { .. }) => {
                     dead_gates.extend(lease.take_gate());
-                    lost = Some(lease.number());
+                    lost = Some(lease.number as u32);
                 }
                 verdict => is_spoilt |= verdict.is_err(),
             }

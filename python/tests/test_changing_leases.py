@@ -1,0 +1,166 @@
+"""`run --on-change` and `--release-when-ready`, which begin and end leases under a running command."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from conftest import Agent, Cluster, make_mutable, wait_until
+
+BYTES = 3_000_000
+# Says where its model is. It is ready once it has read a line, and then does as each further line says.
+ENGINE = """
+import http.server, mmap, os, socket, sys, threading
+path = sys.argv[1] + "/weights"
+print(path, flush=True)
+exec(input())
+server = http.server.HTTPServer(("", 0), http.server.SimpleHTTPRequestHandler, bind_and_activate=False)
+server.socket = socket.socket(fileno=int(sys.argv[2]))
+threading.Thread(target=server.serve_forever, daemon=True).start()
+for line in sys.stdin:
+    exec(line)
+"""
+
+
+def leased(agent: Agent) -> set[str]:
+    versions = json.loads(agent.command("ls", "--json", check=True).stdout)
+    return {it["model"] for it in versions if it["leased"]}
+
+
+class Follower:
+    """Its command notes each call, and fails for a version that has a file named `bad`."""
+
+    def __init__(self, cluster: Cluster, *command: str, ram_size: str = "256MB") -> None:
+        self.cluster, self.agent, self.log = (
+            cluster,
+            cluster.add_agent(ram_size=ram_size),
+            cluster.dir / "log",
+        )
+        self.log.touch()
+        self.first = self.publish()
+        self.tag(self.first)
+        hook = f'test -s {{}}/weights && echo "$CHAINLOAD_MODEL" >> {self.log} && test ! -e {{}}/bad'
+        flags = ["m:prod", "--on-change", hook, "--poll-interval=100ms", "--"]
+        self.run = self.agent.spawn("run", *flags, *(command or ["sh", "-c", "echo; cat"]))
+        self.said = self.run.stdout.readline()
+
+    def publish(self, *others: str) -> str:
+        (folder := self.cluster.store / os.urandom(4).hex()).mkdir()
+        for name, size in [("weights", BYTES), *((it, 1) for it in others)]:
+            (folder / name).write_bytes(os.urandom(size))
+        return self.cluster.index(folder)
+
+    def tag(self, ref: str) -> None:
+        self.cluster.command("tag", ref, "prod", "--store", self.cluster.store, check=True)
+
+    def calls(self) -> list[str]:
+        return self.log.read_text().split()
+
+    def move_to(self, ref: str) -> None:
+        self.tag(ref)
+        wait_until(lambda: self.calls()[-1:] == [ref] and leased(self.agent) == {ref})
+
+
+def test_a_tag_and_its_rollback_are_followed_through_a_restart_of_the_agent(cluster: Cluster) -> None:
+    follower = Follower(cluster)
+    follower.move_to(second := follower.publish())
+    follower.agent.kill()
+    follower.agent.start()
+    follower.move_to(follower.first)
+    assert follower.calls() == [second, follower.first]
+    follower.run.stdin.close()
+    assert follower.run.wait() == 0 and not leased(follower.agent)
+
+
+def test_after_a_failure_both_versions_stay_and_room_for_two_is_enough(cluster: Cluster) -> None:
+    follower = Follower(cluster, ram_size="8MB")
+    follower.tag(bad := follower.publish("bad"))
+    wait_until(lambda: len(follower.calls()) >= 2)
+    assert leased(follower.agent) == {follower.first, bad}
+    follower.move_to(good := follower.publish())
+    assert follower.calls()[-3:] == [bad, follower.first, good]
+
+
+def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None:
+    follower = Follower(cluster, "sh", "-c", "exec 3<&0; echo; cat <&3 & exit")
+    follower.move_to(second := follower.publish())
+    follower.run.kill()
+    follower.run.wait()
+    assert follower.agent.command("evict", second).returncode == 76
+    follower.run.stdin.close()
+    wait_until(lambda: not leased(follower.agent))
+
+
+def test_a_later_version_that_is_changed_ends_the_command(cluster: Cluster) -> None:
+    follower = Follower(cluster, "sh", "-c", "dirname {}; cat")
+    follower.move_to(second := follower.publish())
+    spoil(Path(follower.said.strip(), second.split("@")[1], "weights"))
+    assert follower.run.wait() == 65
+
+
+def spoil(file: Path) -> None:
+    make_mutable(file.parent)
+    file.chmod(0o644)
+    with file.open("r+b") as opened:
+        opened.write(b"another model")
+
+
+def start_engine(agent: Agent, ref: str) -> tuple[subprocess.Popen[str], Path]:
+    with socket.create_server(("127.0.0.1", 0)) as port:
+        flags = [f"--ready-url=http://127.0.0.1:{port.getsockname()[1]}/", "--release-when-ready", "--"]
+        words = [sys.executable, "-c", ENGINE, "{}", str(port.fileno())]
+        run = agent.spawn("run", ref, *flags, *words, pass_fds=[port.fileno()], stderr=subprocess.PIPE)
+    return run, Path(run.stdout.readline().strip())
+
+
+def tell(run: subprocess.Popen[str], code: str) -> None:
+    print(code, file=run.stdin, flush=True)
+
+
+@pytest.mark.parametrize(
+    ("use", "end"),
+    [
+        ("file = open(path)", "file.close()"),
+        ("os.chdir(sys.argv[1])", "os.chdir('/')"),
+        (
+            "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p; file = open(path);"
+            "at = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0); file.close()",
+            "libc.munmap(c.c_void_p(at), 4096)",
+        ),
+    ],
+    ids=["open", "inside", "mapped"],
+)
+def test_the_lease_ends_once_the_engine_is_ready_and_uses_no_file(
+    cluster: Cluster, use: str, end: str
+) -> None:
+    agent, ref = cluster.add_agent(), cluster.publish("m", {"weights": os.urandom(BYTES)})
+    run, file = start_engine(agent, ref)
+    time.sleep(0.5)
+    assert leased(agent) == {ref}, "it is not ready"
+    tell(run, use)
+    assert any("keeps its lease while process" in line for line in run.stderr)
+    assert leased(agent) == {ref}
+    tell(run, end)
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+    wait_until(lambda: not file.exists())
+    time.sleep(0.5)
+    run.stdin.close()
+    assert run.wait() == 0
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        (["m:prod", "--release-when-ready"], "needs --ready-url"),
+        (["m:prod", "--on-change= "], "is empty"),
+        (["m@" + "a" * 64, "--on-change=true"], "as NAME:TAG"),
+        (["m:prod", "--on-change=true", "--follow"], "only one of"),
+    ],
+)
+def test_flags_that_cannot_work_are_refused(cluster: Cluster, words: list[str], cause: str) -> None:
+    run = cluster.command("run", *words, "--", "true")
+    assert run.returncode == 2 and cause in run.stderr
