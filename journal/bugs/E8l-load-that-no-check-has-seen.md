@@ -17,4 +17,4 @@ loaders need no mark, but another plug-in's under the same name does:
 **Test:** `test_a_load_that_no_check_has_seen_is_refused` and `test_a_preload_that_no_check_has_seen_is_refused` in
 `python/tests/engines/test_gaps.py`, on vLLM 0.32.
 
-**Cost:** A whole checkpoint needs the variable too with such a loader.
+**Cost:** A whole checkpoint needed the variable too with such a loader. So since 0.4.0 a plain start, which is vLLM's own, only warns. The refusal stays under `--follow`, `--adapters` and `--split`.

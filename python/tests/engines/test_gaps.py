@@ -26,7 +26,6 @@ from server import ENVIRONMENT, FIRST, OUR_MODULES, RELEASES, Server
 from chainload.vllm.audit import audited
 from chainload.vllm.gaps import refuse_gaps
 from chainload.vllm.heads import lacking_in_heads
-from chainload.vllm.hooks import WAIVER
 from chainload.vllm.missing import WeightsMissing
 from chainload.vllm.side_files import whole_state_dicts
 from chainload.vllm.untouched import Untouched
@@ -427,19 +426,21 @@ def test_other_ways_to_load_need_every_tensor_too(cluster: Cluster, words: list[
 
 @pytest.mark.parametrize(("release", "form"), [("0.32", "own"), ("0.36", "own"), ("0.32", "sharded_state")])
 def test_a_load_that_no_check_has_seen_is_refused(cluster: Cluster, release: str, form: str) -> None:
+    """Under a flag of ours."""
     ref = cluster.publish("m", without(small("llama"), "model.layers.1.self_attn.k_proj.weight"))
     path = ":".join(it["PYTHONPATH"] for it in (RELEASES[release], OUR_MODULES) if it)
-    flags, variables = [OWN_LOADERS, f"--load-format={form}"], RELEASES[release] | {"PYTHONPATH": path}
-    with Server(cluster.add_agent(), ref, flags=flags, variables=variables) as server:
+    flags = [OWN_LOADERS, f"--load-format={form}", "--enable-lora"]
+    variables = RELEASES[release] | {"PYTHONPATH": path}
+    with Server(cluster.add_agent(), ref, ["--adapters=lora/*"], flags=flags, variables=variables) as server:
         assert f"{UNSEEN} {form}" in server.await_failure()
 
 
-@pytest.mark.parametrize(("form", "waiver"), [("own", "1"), ("safetensors", ""), ("dummy", "")])
-def test_a_loader_that_is_waived_checked_or_dummy_starts(cluster: Cluster, form: str, waiver: str) -> None:
+@pytest.mark.parametrize("form", ["own", "safetensors", "dummy"])
+def test_a_plain_start_takes_any_loader(cluster: Cluster, form: str) -> None:
     ref, flags = cluster.publish("m", small("llama")), [OWN_LOADERS, f"--load-format={form}"]
-    with Server(cluster.add_agent(), ref, flags=flags, variables=OUR_MODULES | {WAIVER: waiver}) as server:
+    with Server(cluster.add_agent(), ref, flags=flags, variables=OUR_MODULES) as server:
         assert answer_of(server, *TEXT)
-        assert (UNSEEN in server.log()) == bool(waiver)
+        assert (UNSEEN in server.log()) == (form == "own")
 
 
 def test_a_preload_that_no_check_has_seen_is_refused(cluster: Cluster) -> None:

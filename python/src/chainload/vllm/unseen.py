@@ -1,8 +1,13 @@
-"""Refuses a model of ours whose load no check has seen. Any plug-in may bring a loader of its own."""
+"""Notices a model of ours whose load no check has seen. Any plug-in may bring a loader of its own.
+
+A plain start is vLLM's own, and only gets a warning. One that our flags have changed is refused.
+"""
 
 import logging
+import os
 from typing import Any
 
+from . import launch, split
 from .hooks import cannot_check
 from .revision import revision_of
 
@@ -37,11 +42,17 @@ def refuse_unseen_loads() -> None:
 
 
 def require_seen(model: Any, load_config: Any) -> None:
-    if not (getattr(model, MARK, False) or _is_built_in(load_config, *CHECKED_ELSEWHERE)):
-        cannot_check(
-            f"Chainload cannot check a load by --load-format {load_config.load_format}, "
-            "so a checkpoint that lacks a tensor may be served"
-        )
+    if getattr(model, MARK, False) or _is_built_in(load_config, *CHECKED_ELSEWHERE):
+        return
+    doubt = (
+        f"Chainload cannot check a load by --load-format {load_config.load_format}, "
+        "so a checkpoint that lacks a tensor may be served"
+    )
+    # The engines of a `vllm preload` would take its dummy weights for the version's.
+    if launch.VARIABLE in os.environ or split.VARIABLE in os.environ or _is_built_in(load_config, "dummy"):
+        cannot_check(doubt)
+    else:
+        log.warning("%s", doubt)
 
 
 def _is_built_in(load_config: Any, *formats: str) -> bool:
