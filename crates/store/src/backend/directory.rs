@@ -19,6 +19,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::{
     OWN_FOLDER,
+    fresh::refresh,
     inside::{open_inside, real_root},
     modes::Access,
     mount::{Mount, STALL_TIMEOUT},
@@ -259,8 +260,10 @@ impl Directory {
 
     /// The files under one of our folders, relative to it. `object_store` would pass over one that it cannot look at.
     pub async fn files_under(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
-        let top = self.root.join(folder.as_ref());
+        let (root, place) = (self.root.clone(), folder.clone());
         let files = blocking(move || {
+            refresh(&root, place.as_ref());
+            let top = root.join(place.as_ref());
             let mut files = Vec::new();
             for entry in walkdir::WalkDir::new(&top).min_depth(1).follow_links(true) {
                 match entry {
@@ -309,6 +312,7 @@ impl Directory {
             folder.as_ref().into(),
             self.open_patience,
             move |_| {
+                refresh(&root, place.as_ref());
                 let folder = real_root(&root)?.join(place.as_ref());
                 match std::fs::read_dir(&folder) {
                     Err(error) if is_absent(&folder, &error) => Ok(None),

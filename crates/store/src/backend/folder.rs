@@ -21,6 +21,7 @@ use rustix::{
 use super::{
     ListedFile,
     directory::Directory,
+    fresh::refresh,
     inside::{Unfit, open_inside},
     parse_path,
 };
@@ -35,6 +36,9 @@ impl Directory {
     pub fn find(&self, given: &str) -> Result<Path, StoreError> {
         let (given, root, store) = (path::Path::new(given), self.real_root()?, self.root().display());
         let is_bare = given.components().all(|part| matches!(part, Component::Normal(_)));
+        let from_here = path::absolute(given).unwrap_or_default();
+        let spellings = [&root, self.root()].map(|it| from_here.strip_prefix(it).ok());
+        spellings.into_iter().flatten().chain(is_bare.then_some(given)).for_each(|it| refresh(&root, it));
         let invalid = |message| Err(StoreError::Invalid(message));
         let (shown, from_root) = (given.display(), is_bare.then(|| resolve(&root.join(given))));
         let from_root = from_root.transpose().map_err(|error| StoreError::from_io(&shown, error))?.flatten();
@@ -79,7 +83,9 @@ impl Directory {
     pub async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {
         let (root, selection) = (self.real_root()?, selection.clone());
         let top = if start.is_root() { root.clone() } else { root.join(start.as_ref()) };
+        let start = start.clone();
         blocking(move || {
+            refresh(&root, start.as_ref());
             let walk = walkdir::WalkDir::new(&top).follow_links(true).into_iter();
             let below = |place: &path::Path| {
                 let below = place.strip_prefix(&top).ok().filter(|below| !below.as_os_str().is_empty());

@@ -13,6 +13,8 @@ use rustix::{
     io::Errno,
 };
 
+use super::fresh::refresh;
+
 const WALK: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 /// Something is there that will never be read.
@@ -28,6 +30,7 @@ pub enum Unfit {
 }
 
 pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
+    refresh(root, path);
     // Resolving costs more than reading a small file does, and most paths have no link.
     if let Ok(file) = open_folder(root).and_then(|root| open_beneath(&root, Path::new(path))) {
         return Ok(file);

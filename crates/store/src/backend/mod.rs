@@ -6,6 +6,7 @@ pub mod credentials;
 pub mod deletion;
 pub mod directory;
 pub mod folder;
+mod fresh;
 pub mod inside;
 pub mod modes;
 pub mod mount;
