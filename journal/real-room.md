@@ -15,7 +15,7 @@ A prefetch first evicted only idle copies here, so a later rollout never displac
 
 **Not chosen:** giving room back when other files grow. One full disk would then empty the tier. And a strict 15% would turn the tier off on any crowded laptop, so it may always have 1%.
 
-**Still open:** the memory tiers go by their caps and cgroup, and not by a smaller tmpfs or by evicted files that others keep open.
+The memory tiers [follow the same rule](memory-limits.md).
 
 ## Details as of 0.4.0
 

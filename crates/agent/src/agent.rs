@@ -19,7 +19,7 @@ use tracing::warn;
 use crate::{
     Config,
     access::{Access, find_group},
-    doctor::{Doctor, tiers_that_fit},
+    doctor::{Doctor, open_cache_that_fits},
     fleet::{Commander, Orders, Surveyor},
     history::Recorder,
     loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
@@ -57,7 +57,7 @@ impl Agent {
         let access = Access::new(config.admin_group.as_deref())?;
         let store = Store::open(&config.store)?.with_only_sources(config.sources.as_deref());
         store.take_first_look();
-        let cache = Cache::open(tiers_that_fit(config))?;
+        let cache = open_cache_that_fits(config)?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
         let (addr, listener) = ports::listen(config, has_dead_holder)?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());

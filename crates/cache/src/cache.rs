@@ -12,8 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
 use crate::{
-    AdmitError, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request, Scrubber,
-    Sentinel, SharedMemory, Tier, TierLocks, WaitingFor,
+    AdmitError, Buffers, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request,
+    Scrubber, Sentinel, SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, review::Review},
     leases::closing,
@@ -45,11 +45,19 @@ const KEPT_PARTS: usize = 32;
 pub struct Parts {
     pub accel: Arc<dyn Device>,
     pub policy: Box<dyn Policy>,
+    pub buffers: Buffers,
+    /// If memory has a limit: how much more than their caps the memory tiers could take under it.
+    pub slack_bytes: Option<u64>,
 }
 
 impl Default for Parts {
     fn default() -> Self {
-        Self { accel: Arc::new(SharedMemory), policy: Box::new(ReuseGap::default()) }
+        Self {
+            accel: Arc::new(SharedMemory),
+            policy: Box::new(ReuseGap::default()),
+            buffers: Buffers::default(),
+            slack_bytes: None,
+        }
     }
 }
 
@@ -61,6 +69,7 @@ pub struct Cache {
     admitter: Admitter,
     review: Review,
     pins: Arc<Pins>,
+    buffers: Buffers,
 }
 
 impl Cache {
@@ -74,7 +83,7 @@ impl Cache {
         // From the clock, so that a path given out by an earlier agent never names a new replica.
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let pin_files = config.pins.clone();
-        let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
+        let tiers = Tiers::open(config, parts.accel, parts.slack_bytes, watchdog.clone())?;
         let pins = Pins::new(pin_files, &tiers);
         let mut ledger = Ledger::new(tiers, parts.policy, first_id);
         recover(&mut ledger, &pins).map_err(OpenError::Unreadable)?;
@@ -91,7 +100,11 @@ impl Cache {
         verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
-        Ok(Self { admitter, ledger, disk, verifier, review: Review::default(), pins })
+        Ok(Self { admitter, ledger, disk, verifier, review: Review::default(), pins, buffers: parts.buffers })
+    }
+
+    pub fn buffers(&self) -> &Buffers {
+        &self.buffers
     }
 
     /// Reserves a version or a part of one, or joins the load or the cached copy that already has. `on_wait` hears

@@ -4,7 +4,7 @@
 //! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
 //! directory. `docs/concepts/tiers.md` has the rules, and what a crash does at each step.
 //!
-//! Each module imports only from those listed before it. These do no I/O: `space`, `request`, `status`,
+//! Each module imports only from those listed before it. These do no I/O: `space`, `buffers`, `request`, `status`,
 //! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `shared`, `disk`,
 //! `pins`, `recovery`, `load`, `manage` and `cache`.
 //!
@@ -23,6 +23,7 @@
 //! | removal | giving a replica's space back; an *eviction* is the removal of one that was still of use |
 
 mod admission;
+mod buffers;
 mod cache;
 mod capacity;
 mod crash;
@@ -50,7 +51,7 @@ pub mod decisions {
         admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
         ledger::{
             Demotion, Ledger,
-            backend::{PendingRemoval, StoredReplica, TierBackend},
+            backend::{PendingRemoval, StoredReplica, TierBackend, Withheld},
             contents::{Contents, ReplicaId},
             entry::Claim,
             rise::Rise,
@@ -60,6 +61,7 @@ pub mod decisions {
 }
 
 pub use admission::outlook::Outlook;
+pub use buffers::{BufferFor, BufferShare, Buffers};
 pub use cache::{Cache, Parts};
 pub use capacity::Capacity;
 pub use chainload_model::Tier;

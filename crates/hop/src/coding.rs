@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chainload_cache::{BufferShare, Buffers};
 use chainload_codec::Effort;
 use chainload_wire::{OffTheWire, Room, Sealed};
 use parking_lot::Mutex;
@@ -11,7 +12,8 @@ use crate::{
     pages::{Ciphertext, HUGE_PAGE_BYTES, Kind, Pages},
 };
 
-/// For all buffers, in use or not. At 24 GB/s that lasts 28 ms, which is about a follower's window.
+/// What the default [`Buffers`] spare, for those in use or not. At 24 GB/s that lasts 28 ms, about a follower's window.
+#[cfg(test)]
 pub(crate) const MAX_BYTES: usize = 640 << 20;
 /// A coding that leaves more of its chunk's size has saved nothing to speak of. FP16 leaves 0.86.
 const MAX_SIZE: f64 = 0.9;
@@ -35,16 +37,28 @@ pub struct Coding {
 }
 
 #[derive(Default)]
-pub(crate) struct Pool(Mutex<Stock>);
+pub(crate) struct Pool(Mutex<Stock>, Buffers);
 
 #[derive(Default)]
 struct Stock {
     /// The last to come back is the next to be filled, since the CPU may still have it cached.
     idle: Vec<Pages>,
-    total_bytes: usize,
+    /// One for each buffer, in use or not.
+    shares: Vec<BufferShare>,
+}
+
+impl Stock {
+    fn give_back(&mut self, len: usize) {
+        let place = self.shares.iter().rposition(|it| it.num_permits() == charge(len));
+        drop(self.shares.swap_remove(place.expect("each buffer has a share")));
+    }
 }
 
 impl Pool {
+    pub fn new(budget: Buffers) -> Self {
+        Self(Mutex::default(), budget)
+    }
+
     pub fn take(self: &Arc<Self>, kind: Kind, raw_len: usize) -> Option<Coding> {
         let needed = max_sealed_len(raw_len);
         let needed = needed.max((needed + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
@@ -56,7 +70,7 @@ impl Pool {
 
     #[cfg(test)]
     pub fn total_bytes(&self) -> usize {
-        self.0.lock().total_bytes
+        self.0.lock().shares.iter().map(BufferShare::num_permits).sum()
     }
 
     fn pages_for(&self, kind: Kind, needed: usize) -> Option<Pages> {
@@ -65,12 +79,16 @@ impl Pool {
         {
             return Some(stock.idle.remove(place));
         }
-        while stock.total_bytes + charge(needed) > MAX_BYTES {
-            stock.total_bytes -= charge(stock.idle.pop()?.bytes().len());
-        }
-        stock.total_bytes += charge(needed);
+        let share = loop {
+            if let Some(share) = self.1.take_if_free(charge(needed) as u32) {
+                break share;
+            }
+            let len = stock.idle.pop()?.bytes().len();
+            stock.give_back(len);
+        };
+        stock.shares.push(share);
         drop(stock);
-        Pages::new(kind, needed).inspect_err(|_| self.0.lock().total_bytes -= charge(needed)).ok()
+        Pages::new(kind, needed).inspect_err(|_| self.0.lock().give_back(needed)).ok()
     }
 }
 
@@ -153,7 +171,7 @@ impl Room for Coding {
 impl Drop for Coding {
     fn drop(&mut self) {
         match self.pages.take() {
-            Some(pages) if self.is_lent => self.home.0.lock().total_bytes -= charge(pages.bytes().len()),
+            Some(pages) if self.is_lent => self.home.0.lock().give_back(pages.bytes().len()),
             pages => self.home.0.lock().idle.extend(pages),
         }
     }

@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use chainload_cache::Buffers;
 use chainload_model::{ChunkId, Digest};
 use parking_lot::Mutex;
 
@@ -46,6 +47,10 @@ struct Landed {
 }
 
 impl Kept {
+    pub fn new(budget: Buffers) -> Self {
+        Self { recent: Mutex::default(), pool: Pool::new(budget).into() }
+    }
+
     /// Room for the clear coding of a chunk of this length, if anyone is likely to ask for it.
     pub fn room_for(&self, raw_len: u32) -> Option<Coding> {
         self.room_of_kind(Kind::Clear, raw_len)

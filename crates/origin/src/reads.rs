@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use chainload_cache::BufferFor;
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::{Kept, threads};
 use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
@@ -198,6 +199,10 @@ impl Reader {
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
         self.storage.traffic.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
+        let _buffer = match job.needs_buffer() {
+            true => Some(self.storage.buffers.take(BufferFor::Storage, job.chunk.len).await),
+            false => None,
+        };
         // Reporting a failure would only bring the next attempt.
         let Some(_reading) = self.storage.traffic.departure.begin_read() else {
             return std::future::pending().await;

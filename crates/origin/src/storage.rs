@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chainload_cache::Cache;
+use chainload_cache::{Buffers, Cache};
 use chainload_model::ModelRef;
 use chainload_store::{Store, StoreError};
 use chainload_traffic::NodeTraffic;
@@ -19,6 +19,7 @@ pub struct Storage {
     pub caller: Arc<Caller>,
     pub(crate) traffic: Arc<NodeTraffic>,
     pub(crate) codings: Arc<Codings>,
+    pub(crate) buffers: Buffers,
 }
 
 impl Storage {
@@ -33,6 +34,7 @@ impl Storage {
             troubles: Troubles::new(store.to_string(), traffic.counters.clone()),
             store: store.with_open_patience(precheck::PATIENCE),
             retired: Retired::default(),
+            buffers: cache.buffers().clone(),
             names: VerifiedNames::new(cache),
             caller,
             traffic,

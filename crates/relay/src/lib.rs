@@ -70,7 +70,8 @@ impl Relay {
     ) -> Self {
         let traffic = Arc::new(NodeTraffic::new(config.max_send_rate, cache.clone()));
         let caller = Arc::new(Caller::new(me, dialer, traffic.counters.clone()));
-        let (codings, table) = (Arc::new(Codings::new(config.coding)), Arc::<Table>::default());
+        let (codings, table) =
+            (Arc::new(Codings::new(config.coding, cache.buffers().clone())), Arc::<Table>::default());
         let tcp =
             Tcp::new(config.max_send_rate, caller.clone(), cache.clone(), traffic.clone(), codings.clone());
         let (index, inputs) = tokio::sync::mpsc::unbounded_channel();

@@ -47,8 +47,6 @@ pub enum Use {
     OwnStreams,
     /// Our reads of storage, for all versions, each of which may need a connection. One more waits.
     OwnReads,
-    /// Ours, for chunks from all upstreams that are gathered outside the tiers. One more waits.
-    OwnBufferBytes,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,
     /// What its trunks have brought, and their lines have yet to read. A line that gets more is closed.
@@ -120,7 +118,6 @@ impl Use {
             Self::OwnCalls => one_in(8, 8192) * 3,
             Self::OwnStreams => one_in(4, 8192),
             Self::OwnReads => one_in(128, 8192),
-            Self::OwnBufferBytes => 512 << 20,
             // Twice what a user of that peer may start at once.
             Self::Sessions => 256,
             Self::Threads => one_in(32, 256),

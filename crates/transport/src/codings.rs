@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use chainload_cache::Buffers;
 use chainload_hop::Kept;
 use parking_lot::Mutex;
 
@@ -10,17 +11,18 @@ pub struct Codings {
     pub is_on: bool,
     /// It lives for as long as any bulk stream is fetching.
     kept: Mutex<Weak<Kept>>,
+    budget: Buffers,
 }
 
 impl Codings {
-    pub fn new(is_on: bool) -> Self {
-        Self { is_on, kept: Mutex::default() }
+    pub fn new(is_on: bool, budget: Buffers) -> Self {
+        Self { is_on, kept: Mutex::default(), budget }
     }
 
     /// Codings are kept for as long as anybody holds what this returns.
     pub fn keep(&self) -> Arc<Kept> {
         let mut current = self.kept.lock();
-        let kept = current.upgrade().unwrap_or_default();
+        let kept = current.upgrade().unwrap_or_else(|| Kept::new(self.budget.clone()).into());
         *current = Arc::downgrade(&kept);
         kept
     }

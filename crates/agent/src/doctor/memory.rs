@@ -2,7 +2,7 @@
 //! its reservation would take memory that a scheduler has promised to servers. So the caps are lowered to fit, and such
 //! a load is refused or queued like any other.
 
-use chainload_cache::TierConfig;
+use chainload_cache::{Buffers, Cache, OpenError, Parts, TierConfig};
 use chainload_client::doctor::Finding;
 
 use super::{
@@ -17,12 +17,14 @@ const OWN_BYTES: u64 = 2 << 30;
 /// Bytes, and the words that go before them.
 type Bound = (u64, &'static str);
 
-pub fn tiers_that_fit(config: &Config) -> chainload_cache::Config {
-    let mut tiers = config.tiers.clone();
-    if let Some(bound) = tighter(own_limits().0, config.reserved_bytes) {
-        lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), bound);
+pub fn open_cache_that_fits(config: &Config) -> Result<Cache, OpenError> {
+    let (mut tiers, mut parts) = (config.tiers.clone(), Parts::default());
+    if let Some(bound @ (limit, _)) = tighter(own_limits().0, config.reserved_bytes) {
+        parts.slack_bytes = Some(lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), bound));
+        // Half of the agent's own share.
+        parts.buffers = Buffers::within((limit - room_for_tiers(limit)) / 2);
     }
-    tiers
+    Cache::open_with(tiers, parts)
 }
 
 /// A quarter of the memory that the agent may use, which leaves the rest to an engine in the same container.
@@ -37,7 +39,8 @@ fn tighter(limit: Option<u64>, reserved: Option<u64>) -> Option<Bound> {
     bounds.into_iter().filter_map(|(bytes, what)| Some((bytes?, what))).min()
 }
 
-fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, (limit, what): Bound) {
+/// Returns the room that the caps leave.
+fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, (limit, what): Bound) -> u64 {
     let mut room = room_for_tiers(limit);
     for tier in tiers {
         if tier.cap_bytes > room {
@@ -49,6 +52,7 @@ fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, (limit, what): Bou
         }
         room = room.saturating_sub(tier.cap_bytes);
     }
+    room
 }
 
 pub fn judge(machine: &Machine) -> Finding {

@@ -26,7 +26,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
 pub use self::{
-    memory::{default_ram_bytes, tiers_that_fit},
+    memory::{default_ram_bytes, open_cache_that_fits},
     setup::warn_of_setup,
 };
 use crate::{Config, manage::Manager};

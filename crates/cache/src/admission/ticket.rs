@@ -488,7 +488,7 @@ impl Ticket {
         plan
     }
 
-    fn asker<M: TierBackend>(&self, ledger: &Ledger<M>) -> Asker<'static> {
+    pub(crate) fn asker<M: TierBackend>(&self, ledger: &Ledger<M>) -> Asker<'static> {
         let Item { model, sizes, .. } = &self.items[0];
         match self.priority {
             _ if DifferenceName::parse(&model.name).is_some() => Asker::Difference,

@@ -5,11 +5,7 @@
 use std::io;
 
 use super::{Disk, probe_removal};
-use crate::{
-    Placement, Tier,
-    ledger::{need::Asker, plan::Hold},
-    tiers::replica::Replica,
-};
+use crate::{Placement, Tier, ledger::need::Asker, tiers::replica::Replica};
 
 const FREE_PERCENT: u64 = 15;
 
@@ -51,20 +47,16 @@ impl Disk {
             ledger.refresh();
             let ours = ledger.used()[Tier::Disk].saturating_sub(all);
             let mut plan = ledger.plan(Placement::Only(Tier::Disk), evicts_as.unwrap_or(Asker::IdleBackup));
-            plan.candidates.retain(|it| it.hold == Hold::Free && it.id != copy.id);
+            plan.candidates.retain(|it| it.id != copy.id);
             let room = room_for_tier(ours, Usage { size, used, available });
-            let (mut excess, mut victims) = (plan.used[Tier::Disk].saturating_sub(room), Vec::new());
-            for candidate in &plan.candidates {
-                victims.extend((excess > 0).then_some(candidate.id));
-                excess = excess.saturating_sub(candidate.space[Tier::Disk]);
-            }
-            match evicts_as {
-                _ if excess == 0 && victims.is_empty() => return Ok(()),
-                Some(asker) if excess == 0 && has_probed => {
+            let excess = plan.used[Tier::Disk].saturating_sub(room);
+            match (plan.idle_victims(|freed| freed[Tier::Disk] >= excess), evicts_as) {
+                _ if excess == 0 => return Ok(()),
+                (Some(victims), Some(asker)) if has_probed => {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id, asker));
                     return Ok(());
                 }
-                Some(_) if excess == 0 => {
+                (Some(_), Some(_)) => {
                     drop(ledger);
                     probe_removal(&root)?;
                     has_probed = true;

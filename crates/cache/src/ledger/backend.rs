@@ -10,11 +10,23 @@ use crate::{ledger::contents::Contents, space::Space};
 /// Tells a lease from the others on its replica, and from earlier ones.
 pub type LeaseId = u64;
 
+/// Room under the caps that evicted files still take, since other processes have them open.
+#[derive(Clone, Copy, Default)]
+pub struct Withheld {
+    pub all: Space,
+    /// Of that, what is not worth waiting for.
+    pub lasting: Space,
+}
+
 /// The tiers of one node.
 pub trait TierBackend {
     type Replica: StoredReplica;
 
     fn caps(&self) -> Space;
+
+    fn withheld(&self) -> Withheld {
+        Withheld::default()
+    }
 
     /// What a file's size is rounded up to.
     fn granules(&self) -> Space;

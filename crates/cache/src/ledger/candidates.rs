@@ -11,6 +11,7 @@ use crate::{
         plan::{Candidate, Hold, RoomPlan},
         ranking::LOWEST,
     },
+    space::Space,
 };
 
 const ACCEL: Placement = Placement::Only(Tier::Accel);
@@ -38,7 +39,8 @@ impl<M: TierBackend> Ledger<M> {
         RoomPlan {
             caps: self.tiers.caps(),
             used: self.charged() - self.imminent(),
-            stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum(),
+            stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum::<Space>()
+                + self.withheld.lasting,
             candidates: candidates.into_iter().map(|it| it.1).collect(),
             may_preempt: true,
             may_spread: self.tiers.can_spread(),

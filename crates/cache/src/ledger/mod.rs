@@ -23,7 +23,7 @@ use tokio::sync::{broadcast, watch};
 use crate::{
     Counters, Obstacle, Placement, Tier,
     ledger::{
-        backend::{PendingRemoval, StoredReplica, TierBackend},
+        backend::{PendingRemoval, StoredReplica, TierBackend, Withheld},
         contents::{Contents, ReplicaId},
         credit::Credit,
         entry::{Claim, Entry, Purpose},
@@ -47,6 +47,8 @@ pub struct Ledger<M: TierBackend> {
     /// Copies that a later agent may be able to use: those on disk that could not be read at start, and those in
     /// memory that have a part in a tier that is off. They are charged, and their removal has not begun.
     pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
+    /// As of the last look at the removals.
+    withheld: Withheld,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
     /// For each tier, whether a list that is lost may pin its copies.
@@ -75,6 +77,7 @@ impl<M: TierBackend> Ledger<M> {
             versions: BTreeMap::new(),
             removals: Vec::new(),
             unread: Vec::new(),
+            withheld: Withheld::default(),
             pins: BTreeMap::new(),
             pins_unknown: [false; 3],
             queue: Queue::default(),
@@ -291,6 +294,7 @@ impl<M: TierBackend> Ledger<M> {
             .map(|(_, entry)| entry.charge + entry.set_aside)
             .chain(self.removals.iter().map(PendingRemoval::space))
             .chain(self.unread.iter().map(|(_, removal)| removal.space()))
+            .chain([self.withheld.all])
             .sum()
     }
 
@@ -299,8 +303,9 @@ impl<M: TierBackend> Ledger<M> {
     }
 
     /// What is about to be freed.
-    fn imminent(&self) -> Space {
-        self.removals.iter().filter(|removal| removal.is_imminent()).map(PendingRemoval::space).sum()
+    pub(crate) fn imminent(&self) -> Space {
+        let removals = self.removals.iter().filter(|removal| removal.is_imminent());
+        removals.map(PendingRemoval::space).sum::<Space>() + (self.withheld.all - self.withheld.lasting)
     }
 
     /// What is coming free, file by file, just now.
@@ -463,6 +468,7 @@ impl<M: TierBackend> Ledger<M> {
         let mut removal = entry.replica.remove(entry.charge);
         removal.poll();
         self.removals.push(removal);
+        self.withheld = self.tiers.withheld();
     }
 
     /// Catches up with claims, leases and removals that have ended.
@@ -486,6 +492,8 @@ impl<M: TierBackend> Ledger<M> {
     /// Moves removals on, and pays off what they have freed.
     fn collect_freed(&mut self) {
         self.removals.retain_mut(PendingRemoval::poll);
+        // In this order, so that a file that has just been unlinked is counted at least once.
+        self.withheld = self.tiers.withheld();
         let excess = self.charged() - self.tiers.caps();
         for entry in self.versions.values_mut().flat_map(|version| &mut version.entries) {
             entry.credit.take_if(|credit| {

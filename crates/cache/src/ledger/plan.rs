@@ -206,6 +206,12 @@ impl RoomPlan {
         plan
     }
 
+    /// For a file system that has less room than the caps. `None` if all that is free to go would not be enough.
+    pub fn idle_victims(&self, is_enough: impl Fn(Space) -> bool) -> Option<Vec<ReplicaId>> {
+        let idle = self.among(|it| it.hold == Hold::Free).candidates;
+        if is_enough(Space::default()) { Some(Vec::new()) } else { fewest(&idle, is_enough) }
+    }
+
     pub fn may_evict(&self, id: ReplicaId) -> bool {
         self.candidates.iter().any(|candidate| candidate.id == id && candidate.hold == Hold::Free)
     }

@@ -10,8 +10,8 @@ use crate::{
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::closing,
-    ledger::{backend::StoredReplica, entry::Purpose},
-    load::{backup::Backups, restore::Copier},
+    ledger::{backend::StoredReplica, entry::Purpose, need::Asker},
+    load::{backup::Backups, real_room::make_real_room, restore::Copier},
     recovery::gates::call_the_service,
     shared::SharedLedger,
     tiers::names,
@@ -114,10 +114,11 @@ impl Admitter {
             }
             queued.while_it_needs_room(closing::await_keepers()).await;
         };
+        let asker = queued.1.asker(&self.ledger.lock());
         drop(queued);
         let mut fills = Vec::new();
         for Admitted { claim, preempted } in admitted {
-            fills.push(self.create(Fill::new(self.copier.clone(), claim, preempted)).await?);
+            fills.push(self.create(Fill::new(self.copier.clone(), claim, preempted), asker).await?);
         }
         Ok(fills)
     }
@@ -149,12 +150,13 @@ impl Admitter {
         (poll * waiting * 4).clamp(POLL_INTERVAL, MAX_PAUSE)
     }
 
-    async fn create(&self, fill: Fill) -> Result<Arc<Fill>, AdmitError> {
+    async fn create(&self, fill: Fill, asker: Asker<'_>) -> Result<Arc<Fill>, AdmitError> {
         let replica = fill.replica().clone();
         if replica.is_on_disk() {
             let (disk, part) = (self.copier.disk.clone(), fill.asked().clone());
             apart(move || disk.create(replica, part)).await??;
         } else {
+            make_real_room(&fill, asker).await;
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             let mut late_room = LateRoom::of(&fill);
             while let Err(error) = replica.create_with(&fill.folder) {

@@ -80,7 +80,7 @@ impl<'a> LateRoom<'a> {
         replica.layout.tiers().map(lacking_in).sum()
     }
 
-    /// No wait brings this back, since nothing is evicted below the cap. What other loads have written may yet go.
+    /// No wait brings this back, since idle copies have gone already if that was enough. What other loads have written may yet go.
     fn cached_beside(&self) -> Space {
         let (ledger, mut copies) = (self.fill.copier.ledger.lock(), Vec::new());
         for (version, entry) in ledger.entries().filter(|(_, it)| !it.replica.is_on_disk()) {

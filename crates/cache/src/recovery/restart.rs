@@ -214,8 +214,8 @@ impl Found {
         let is_a_part = causes.iter().any(|cause| cause == PART_IS_OFF)
             || Tier::MEMORY.into_iter().any(|tier| tiers.root(tier).is_none())
                 && dirs.iter().any(|(_, dir)| Leases(dir).lie_elsewhere());
-        let removal =
-            Removal::new(dirs.clone(), tiers.links().cloned(), space, Arc::default()).through(&tiers.gate);
+        let removal = Removal::new(dirs.clone(), tiers.links().cloned(), space, Arc::default())
+            .through(&tiers.gate, &tiers.still_open);
         if is_a_part {
             tracing::warn!(
                 ?dirs,

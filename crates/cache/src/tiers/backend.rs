@@ -3,7 +3,10 @@
 use std::sync::LazyLock;
 
 use crate::{
-    ledger::{backend::TierBackend, contents::Contents},
+    ledger::{
+        backend::{TierBackend, Withheld},
+        contents::Contents,
+    },
     space::Space,
     tiers::{open::Tiers, replica::Replica},
 };
@@ -13,6 +16,10 @@ impl TierBackend for Tiers {
 
     fn caps(&self) -> Space {
         self.caps
+    }
+
+    fn withheld(&self) -> Withheld {
+        self.still_open.withheld()
     }
 
     fn granules(&self) -> Space {

@@ -30,6 +30,7 @@ pub(crate) mod root;
 mod spoiling;
 pub(crate) mod stable_path;
 pub(crate) mod staged;
+pub(crate) mod still_open;
 mod stored;
 pub(crate) mod tracking;
 pub(crate) mod unsynced;

@@ -20,6 +20,7 @@ use crate::{
         device::Device,
         files::{is_shortage, occupied, open_for_writing},
         root::TierPath,
+        still_open::StillOpen,
         watcher::FileWatcher,
     },
 };
@@ -116,12 +117,14 @@ pub struct Tiers {
     /// As of the latest second.
     pub(crate) gate_answers: bool,
     pub(crate) watcher: Arc<FileWatcher>,
+    pub(crate) still_open: Arc<StillOpen>,
 }
 
 impl Tiers {
     pub(crate) fn open(
         mut config: Config,
         accel: Arc<dyn Device>,
+        slack_bytes: Option<u64>,
         watchdog: Arc<Watchdog>,
     ) -> Result<Self, OpenError> {
         // Its fence alone would fill it.
@@ -140,6 +143,7 @@ impl Tiers {
             gate_answers: !config.gate.is_a_service() || config.gate.trouble().is_none(),
             gate: config.gate,
             watcher: Arc::default(),
+            still_open: StillOpen::new(slack_bytes).into(),
         };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
@@ -248,7 +252,7 @@ impl Tiers {
             // A tmpfs with no limit has no size.
             if (1..cap_bytes).contains(&size_bytes) {
                 let advice =
-                    "this tier's file system is smaller than the caps on it, so large loads will fail";
+                    "this tier's file system is smaller than the caps on it, so it holds less than they say";
                 tracing::warn!(%tier, %dir, size_bytes, cap_bytes, "{advice}");
             }
         }

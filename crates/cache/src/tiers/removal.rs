@@ -30,6 +30,7 @@ use crate::{
         record::RECORD,
         root::{TierPath, parse_replica_name},
         stable_path::remove_link_to,
+        still_open::StillOpen,
     },
 };
 
@@ -43,6 +44,7 @@ pub struct Removal {
     open_files: Arc<OpenFiles>,
     /// For what may be immutable.
     gate: Option<Gate>,
+    still_open: Arc<StillOpen>,
     /// A gate may never go, so no load begins on credit until it has.
     awaits_a_gate: Arc<AtomicBool>,
     stage: Stage,
@@ -87,6 +89,7 @@ impl Removal {
             space,
             open_files,
             gate: None,
+            still_open: Arc::default(),
             awaits_a_gate: Arc::default(),
             stage: Stage::Waiting,
             has_warned: false,
@@ -94,10 +97,10 @@ impl Removal {
         }
     }
 
-    /// Lets it clear the immutable flag, which only memory has.
-    pub(crate) fn through(self, gate: &Gate) -> Self {
+    /// Lets it clear the immutable flag, and note the files that others have open. Both are only for memory.
+    pub(crate) fn through(self, gate: &Gate, still_open: &Arc<StillOpen>) -> Self {
         let gate = self.in_memory().next().map(|_| gate.clone());
-        Self { gate, ..self }
+        Self { gate, still_open: still_open.clone(), ..self }
     }
 
     /// Its files were in a folder that the disk's root no longer is, so it removes nothing.
@@ -145,6 +148,7 @@ impl Removal {
         let linked = Arc::new(Mutex::new(self.space));
         let (dirs, left, open_files) = (self.dirs.clone(), linked.clone(), self.open_files.clone());
         let (gate, awaits_a_gate) = (self.gate.clone(), self.awaits_a_gate.clone());
+        let still_open = self.still_open.clone();
         awaits_a_gate.store(
             dirs.iter().any(|(tier, dir)| *tier != Tier::Disk && super::gate::may_have_a_gate(dir)),
             SeqCst,
@@ -155,6 +159,9 @@ impl Removal {
                 let folders = || dirs.iter().filter(|it| it.0 != Tier::Disk).map(|it| &it.1);
                 super::gate::see_off(gate, folders(), folders().map(|it| it.join(MODEL)))
                     .map_err(|error| Failure { error, left: *left.lock(), is_immutable: false })?;
+            }
+            for (tier, dir) in dirs.iter().filter(|it| it.0 != Tier::Disk) {
+                still_open.look_through(*tier, &dir.join(MODEL));
             }
             awaits_a_gate.store(false, SeqCst);
             unlink(&dirs, gate.as_ref(), &left)

@@ -79,6 +79,7 @@ pub struct Replica {
     pub(super) is_forbidden: AtomicBool,
     pub(crate) immutable: Immutable,
     pub(crate) open_files: Arc<OpenFiles>,
+    pub(super) still_open: Arc<super::still_open::StillOpen>,
     pub(super) links: Option<TierPath>,
     accel: Arc<dyn Device>,
     pub(super) watchdog: Arc<Watchdog>,
@@ -116,6 +117,7 @@ impl Replica {
             is_forbidden: AtomicBool::new(false),
             immutable: Immutable::new(tiers.gate.clone()),
             open_files,
+            still_open: tiers.still_open.clone(),
             links: tiers.links().cloned(),
             accel: tiers.accel.clone(),
             watchdog: tiers.watchdog.clone(),
@@ -202,6 +204,7 @@ impl Replica {
         self.regions.lock().remove(&file);
         self.open_marks()?.write_all_at(&vec![0; chunks.len()], chunks.start.into())?;
         crash::point("trimmed file unmarked");
+        self.still_open.look_through(self.layout.tier_of(file), &self.folders.in_model(file));
         self.model_dir.discard(file)?;
         self.forget_writes(file);
         self.announce(file);

@@ -149,6 +149,6 @@ impl StoredReplica for Replica {
             dirs.chain(self.part_folders().skip(1).map(|it| (self.layout.home, it.dir.clone()))).collect();
         let links = self.links.clone().filter(|_| !self.is_on_disk());
         Removal::new(dirs, links, charge + self.set_aside(), self.open_files.clone())
-            .through(&self.immutable.gate)
+            .through(&self.immutable.gate, &self.still_open)
     }
 }

@@ -332,31 +332,38 @@ impl FileWatch {
 /// Whether some process has the file open for writing, or has a mapping that was made that way. The kernel
 /// grants the file's owner a read lease only if none has. A writer has `grace` to close it.
 pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
-    is_refused_lease(file, libc::F_RDLCK, grace)
+    refusal_of_lease(file, libc::F_RDLCK, grace).is_some()
 }
 
 /// Whether nobody else has it open at all. For that instant, nobody else can open it.
 pub(crate) fn is_only_opener(file: &File) -> bool {
-    !is_refused_lease(file, libc::F_WRLCK, Duration::ZERO)
+    refusal_of_lease(file, libc::F_WRLCK, Duration::ZERO).is_none()
+}
+
+/// Unlike the above, this says no where the kernel grants no leases at all.
+pub(super) fn has_other_opener(file: &File) -> bool {
+    refusal_of_lease(file, libc::F_WRLCK, Duration::ZERO) == Some(io::ErrorKind::WouldBlock)
 }
 
 #[allow(unsafe_code, reason = "rustix has no file leases")]
-fn is_refused_lease(file: &File, kind: libc::c_int, grace: Duration) -> bool {
-    // SAFETY: these commands take a number, and touch no memory of ours.
-    let succeeds =
-        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+fn refusal_of_lease(file: &File, kind: libc::c_int, grace: Duration) -> Option<io::ErrorKind> {
+    let refusal = |command, value: libc::c_int| {
+        // SAFETY: these commands take a number, and touch no memory of ours.
+        (unsafe { libc::fcntl(file.as_raw_fd(), command, value) } != 0)
+            .then(|| io::Error::last_os_error().kind())
+    };
     // A writer that came just now would have us sent SIGIO, which kills. SIGURG is ignored.
-    if !succeeds(F_SETSIG, libc::SIGURG) {
-        return true;
+    if let refused @ Some(_) = refusal(F_SETSIG, libc::SIGURG) {
+        return refused;
     }
     let deadline = Instant::now() + grace;
-    while !succeeds(libc::F_SETLEASE, kind) {
-        if io::Error::last_os_error().kind() != io::ErrorKind::WouldBlock || Instant::now() >= deadline {
-            return true;
+    while let Some(refused) = refusal(libc::F_SETLEASE, kind) {
+        if refused != io::ErrorKind::WouldBlock || Instant::now() >= deadline {
+            return Some(refused);
         }
         thread::sleep(Duration::from_millis(1));
     }
-    !succeeds(libc::F_SETLEASE, libc::F_UNLCK)
+    refusal(libc::F_SETLEASE, libc::F_UNLCK)
 }
 
 #[cfg(test)]

@@ -54,8 +54,6 @@ const PROMPT_SESSIONS: usize = 32;
 const FEW_SESSIONS: usize = 4;
 /// More than the planner of a rack has.
 const MANY_LINES: usize = 48;
-/// Chunks for the disk tier are gathered in our own memory, so reads of storage wait while this much is in flight.
-const MAX_GATHERED_BYTES: u64 = 384 << 20;
 
 /// The caller lists it in the [`table`], from which it removes itself once it is idle.
 pub fn start(context: Arc<Context>, version: Digest) -> Inbox {
@@ -531,10 +529,8 @@ impl Session {
         let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
-        let gathered = || self.metered.values().map(|&(len, _)| u64::from(len)).sum::<u64>();
         let must_wait = !matches!(source, Source::Peer(_))
-            && (self.restorers.iter_mut().any(|it| it.is_for(fill) && it.has_head_start(id))
-                || (fill.is_for_disk() && gathered() >= MAX_GATHERED_BYTES));
+            && self.restorers.iter_mut().any(|it| it.is_for(fill) && it.has_head_start(id));
         let slot = match if must_wait { Err(SlotError::NoRoomYet) } else { fill.slot(id) } {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),

@@ -7,8 +7,9 @@ use std::{
     time::Duration,
 };
 
+use chainload_cache::BufferFor;
 use chainload_chain::{Event, Outcome, Source};
-use chainload_transport::{allowance::Use, protocol::Request};
+use chainload_transport::protocol::Request;
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -79,8 +80,8 @@ async fn a_peer_that_sends_wrong_bytes_twice_is_blamed() {
 #[tokio::test]
 async fn a_second_try_waits_while_others_have_all_the_buffers() {
     let loader = sevens().await;
-    let buffers = loader.relay.allowances.at(loader.relay.me.ip(), Use::OwnBufferBytes);
-    let all = buffers.try_take_up_to(|| usize::MAX).unwrap();
+    let buffers = loader.relay.cache.buffers();
+    let all = (buffers.take(BufferFor::Peer, 640 << 20).await, buffers.take(BufferFor::Peer, 64 << 20).await);
     let mut fetch = std::pin::pin!(fetch_beside_root(&loader, 7));
     assert!(timeout(Duration::from_secs(1), &mut fetch).await.is_err(), "it took a buffer");
     drop(all);

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use chainload_cache::BufferFor;
 use chainload_chain::{Outcome, WINDOW_SLACK};
 use chainload_hop::{
     Decoder, Effort, Headroom, congestion,
@@ -23,7 +24,6 @@ use tokio::{
 };
 
 use crate::{
-    allowance::Use,
     job::Job,
     protocol::{Hello, RECEIPT, Request},
     tcp::Tcp,
@@ -32,8 +32,6 @@ use crate::{
 
 /// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
 const CONTESTED_STREAMS: usize = 8;
-/// The most that a chunk's buffer counts for, so that huge chunks still come side by side.
-const MAX_BUFFER_BYTES: u32 = 16 << 20;
 /// Its socket, and its thread's runtime.
 const BULK_DESCRIPTORS: u32 = 4;
 const IDLE: Duration = Duration::from_secs(5);
@@ -172,8 +170,7 @@ async fn stream(
         Ok(())
     };
     let receive = async {
-        let (mut best_speed, buffers) =
-            (0.0f64, tcp.caller.allowances.at(tcp.caller.me.ip(), Use::OwnBufferBytes));
+        let mut best_speed = 0.0f64;
         loop {
             let (mut job, coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
                 Ok(Some(next)) => next,
@@ -183,7 +180,7 @@ async fn stream(
                 Err(idle) => return Err(idle.into()),
             };
             let _buffer = match job.needs_buffer() {
-                true => Some(buffers.take(job.chunk.len.min(MAX_BUFFER_BYTES)).await),
+                true => Some(tcp.cache.buffers().take(BufferFor::Peer, job.chunk.len).await),
                 false => None,
             };
             decoder.expect(job.chunk.len, coding.is_some());

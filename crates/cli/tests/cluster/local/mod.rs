@@ -14,6 +14,7 @@ mod last_look;
 mod leases;
 mod manifests;
 mod meetings;
+mod memory;
 mod oddities;
 mod ownership;
 mod parts;

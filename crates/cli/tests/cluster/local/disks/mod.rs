@@ -69,7 +69,7 @@ impl Host {
         Ok(self.command(args).output()?)
     }
 
-    fn must(&self, args: &[&str]) -> Result<String> {
+    pub(super) fn must(&self, args: &[&str]) -> Result<String> {
         succeeds(self.command(args))
     }
 
@@ -89,7 +89,7 @@ impl Host {
         self.must(&["prefetch", model, "--cancel"]).map(drop)
     }
 
-    fn listed(&self, model: &str) -> Option<CachedVersion> {
+    pub(super) fn listed(&self, model: &str) -> Option<CachedVersion> {
         let versions = Client::new(self.path("home/socket")).list().expect("the agent is up");
         versions.into_iter().find(|version| version.model.to_string() == model)
     }

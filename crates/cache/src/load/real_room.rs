@@ -1,0 +1,61 @@
+//! Keeps the memory tiers within the room that their file systems really have, by the disk's [rule](crate::disk):
+//! a load that would pass it evicts idle copies if that is enough, and otherwise fails when it runs out.
+
+use std::os::unix::fs::MetadataExt;
+
+use crate::{
+    Fill, Placement, Tier,
+    admission::ticket::POLL_INTERVAL,
+    ledger::{backend::StoredReplica, need::Asker},
+    shared::Ledger,
+    space::Space,
+};
+
+/// Due once a load has been admitted, and before it writes.
+pub(super) async fn make_real_room(fill: &Fill, asker: Asker<'_>) {
+    let ledger = &fill.copier.ledger;
+    if fill.is_complete() || !evict_for(&mut ledger.lock(), fill, asker) {
+        return;
+    }
+    let is_freeing = |ledger: &mut Ledger| {
+        ledger.refresh();
+        Tier::MEMORY.iter().any(|&tier| ledger.imminent()[tier] > 0)
+            && !has_room(ledger, fill)(Space::default())
+    };
+    while is_freeing(&mut ledger.lock()) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns whether it has evicted any.
+fn evict_for(ledger: &mut Ledger, fill: &Fill, asker: Asker) -> bool {
+    let (imminent, has_room) = (ledger.imminent(), has_room(ledger, fill));
+    if has_room(imminent) {
+        return false;
+    }
+    // The load may copy from its version's other copies.
+    let is_another = |id| ledger.find(id).is_some_and(|it| it.0.model.digest != fill.manifest().digest());
+    let plan = ledger.plan(Placement::Memory, asker).among(|it| is_another(it.id));
+    let victims = plan.idle_victims(|freed| has_room(imminent + freed)).unwrap_or_default();
+    victims.into_iter().filter(|&id| ledger.evict(id, asker)).count() > 0
+}
+
+/// Whether the load's file systems can take all that is reserved on them, once so much has been freed.
+fn has_room(ledger: &Ledger, fill: &Fill) -> impl Fn(Space) -> bool + use<> {
+    let filling = ledger.entries().filter(|(_, it)| it.is_being_filled() && !it.replica.has_run_out());
+    let unwritten: Space = filling.map(|(_, it)| it.charge - it.replica.chunks.lock().bytes).sum();
+    let device = |tier| Some(ledger.tiers.root(tier)?.metadata().ok()?.dev());
+    let room_beside = |tier| {
+        // A file system with no limit has no size.
+        let found = rustix::fs::statvfs(&**ledger.tiers.root(tier)?).ok().filter(|it| it.f_blocks > 0)?;
+        let sharers = Vec::from_iter(Tier::MEMORY.into_iter().filter(|&it| device(it) == device(tier)));
+        Some((sharers, found.f_bavail.saturating_mul(found.f_frsize)))
+    };
+    let rooms = Vec::from_iter(fill.replica().layout.tiers().filter_map(room_beside));
+    move |freed| {
+        rooms.iter().all(|(sharers, available)| {
+            let sum = |space: Space| sharers.iter().map(|&tier| space[tier]).sum::<u64>();
+            sum(unwritten).saturating_sub(sum(freed)) <= *available
+        })
+    }
+}
