@@ -287,7 +287,7 @@ impl Writer {
         let chunk = replica.manifest.chunk(self.id);
         // A failing disk under a mapping would be a SIGBUS.
         let window = if let Some(copy) = &replica.on_disk {
-            DiskWindow::open(copy.clone(), self.id, chunk)
+            DiskWindow::open(copy.clone(), self.id, chunk)?
         } else {
             let region = replica.region(chunk.file)?;
             self.require_room()?;

@@ -8,6 +8,7 @@ use std::{fs::File, io, sync::Arc};
 
 use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
 use chainload_model::{Chunk, ChunkId, Digest, ReadBuffer};
+use memmap2::{Advice, MmapMut};
 
 use crate::{Window, ledger::layout::DISK_ALIGN_BYTES, tiers::disk_copy::DiskCopy};
 
@@ -18,7 +19,8 @@ const PIECE_BYTES: usize = 4 * BLOCK_BYTES;
 
 /// Gathers a chunk in a buffer, and writes it to the disk once it is verified.
 pub(crate) struct DiskWindow {
-    raw: Vec<u8>,
+    /// Not from `malloc`, where each reading thread would keep several after their use.
+    raw: MmapMut,
     hash: Digest,
     copy: Arc<DiskCopy>,
     id: ChunkId,
@@ -57,8 +59,11 @@ pub(crate) enum Unpacked {
 
 impl DiskWindow {
     /// Touches no file.
-    pub fn open(copy: Arc<DiskCopy>, id: ChunkId, chunk: Chunk) -> Box<dyn Window> {
-        Box::new(Self { raw: vec![0; chunk.len as usize], hash: chunk.hash, copy, id })
+    pub fn open(copy: Arc<DiskCopy>, id: ChunkId, chunk: Chunk) -> io::Result<Box<dyn Window>> {
+        let raw = MmapMut::map_anon(chunk.len as usize)?;
+        // Small pages will do, at ten times the cost.
+        _ = raw.advise(Advice::HugePage);
+        Ok(Box::new(Self { raw, hash: chunk.hash, copy, id }))
     }
 }
 
@@ -69,7 +74,7 @@ impl Window for DiskWindow {
 
     fn flush(&mut self) -> io::Result<()> {
         let coded = pack(&self.raw, self.hash);
-        self.copy.write(self.id, coded.as_ref().unwrap_or(&self.raw))
+        self.copy.write(self.id, coded.as_deref().unwrap_or(&self.raw))
     }
 }
 
