@@ -21,10 +21,23 @@ pub fn open_cache_that_fits(config: &Config) -> Result<Cache, OpenError> {
     let (mut tiers, mut parts) = (config.tiers.clone(), Parts::default());
     if let Some(bound @ (limit, _)) = tighter(own_limits().0, config.reserved_bytes) {
         parts.slack_bytes = Some(lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), bound));
-        // Half of the agent's own share.
-        parts.buffers = Buffers::within((limit - room_for_tiers(limit)) / 2);
+        let own_bytes = limit - room_for_tiers(limit);
+        parts.buffers = Buffers::within(own_bytes / 2);
+        if own_bytes < OWN_BYTES {
+            keep_no_large_blocks();
+        }
     }
     Cache::open_with(tiers, parts)
+}
+
+/// glibc keeps freed blocks of up to 32 MiB for each thread. That saves page faults, but takes 3 MB for each stream.
+#[allow(unsafe_code, reason = "no safe wrapper tunes the allocator")]
+fn keep_no_large_blocks() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes two numbers, and the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+    }
 }
 
 /// A quarter of the memory that the agent may use, which leaves the rest to an engine in the same container.
