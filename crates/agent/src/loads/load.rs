@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     loader::Loader,
+    retries::Retries,
     rivals::Rivals,
     table::{LoadState, Step},
 };
@@ -302,18 +303,22 @@ impl Load {
     }
 
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
-        // More than one transfer only if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
+        let mut retries = Retries::default();
+        // More than one transfer only after a setback, or if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
         loop {
             match self.seal(fill).await {
                 Ok(()) => return Ok(()),
                 Err(SealError::Io(error)) => return Err(self.tier_failed(&error)),
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
-            tokio::select! {
+            let moved = tokio::select! {
                 biased;
                 never = self.measure_speed() => match never {},
-                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved?,
-            }
+                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved,
+            };
+            self.loader
+                .unless_unmounted(&self.model, moved.or_else(|setback| retries.allow(setback)))
+                .await?;
         }
     }
 

@@ -8,7 +8,9 @@ use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Relay, RelayError};
 use chainload_store::{Store, StoreError};
 
-use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable};
+use super::{
+    metrics::LoadMetrics, retries::Setback, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable,
+};
 use crate::{history::Recorder, refusal};
 
 pub struct Loader {
@@ -31,7 +33,7 @@ type PerPart<T> = SharedWork<(Digest, Option<String>), SharedAttempt<T>>;
 /// Work that the loads of a version have shared.
 #[derive(Clone)]
 struct SharedAttempt<T> {
-    outcome: Result<T, Refusal>,
+    outcome: Result<T, Setback>,
     /// A failure says how storage was at this time, which may be seconds before the attempt ended.
     as_of: Instant,
 }
@@ -112,9 +114,18 @@ impl Loader {
 
     async fn manifest(self: &Arc<Self>, model: &ModelRef, asked: Instant) -> Result<Arc<Manifest>, Refusal> {
         let fetch = |loader: Arc<Self>, model| async move {
-            loader.relay.manifest(&model).await.map_err(|error| loader.relay_failed(&model, error))
+            loader
+                .relay
+                .manifest(&model)
+                .await
+                .map_err(|error| Setback::Final(loader.relay_failed(&model, error)))
         };
-        self.share(&self.manifests, model, None, asked, fetch).await
+        let attempt = || self.share(&self.manifests, model, None, asked, fetch);
+        match attempt().await {
+            Err(Setback::Stale(_)) => attempt().await,
+            outcome => outcome,
+        }
+        .map_err(Refusal::from)
     }
 
     /// The transfer that this joins may be into another tier, or end with its reader, and leave `fill` unfinished.
@@ -123,7 +134,7 @@ impl Loader {
         model: &ModelRef,
         asked: Instant,
         fill: Arc<Fill>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), Setback> {
         // The relay serves readers' parts first, so a reader must not join a prefetch's.
         let part = fill.asked().key().map(|key| format!("{key} {}", fill.is_for_a_reader()));
         let transfer = |loader: Arc<Self>, model: ModelRef| async move {
@@ -136,45 +147,41 @@ impl Loader {
                 () = table.no_reader_fills(digest, &part), if is_for_a_reader => Ok(()),
             }
         };
-        self.unless_unmounted(model, self.share(&self.transfers, model, part, asked, transfer).await).await
+        self.share(&self.transfers, model, part, asked, transfer).await
     }
 
-    /// A failure from before the load was asked for is no answer to it, since storage may have been mended in between.
+    /// One attempt, which another load may have begun.
     async fn share<T: Clone, F>(
         self: &Arc<Self>,
         running: &PerPart<T>,
         model: &ModelRef,
         part: Option<String>,
         asked: Instant,
-        work: impl FnOnce(Arc<Self>, ModelRef) -> F + Clone + Send + 'static,
-    ) -> Result<T, Refusal>
+        work: impl FnOnce(Arc<Self>, ModelRef) -> F + Send + 'static,
+    ) -> Result<T, Setback>
     where
-        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let mut is_retry = false;
-        loop {
-            let (loader, own, work) = (self.clone(), model.clone(), work.clone());
-            let attempt = async move {
-                let began = Instant::now();
-                let outcome = work(loader.clone(), own.clone()).await;
-                let trouble = loader.relay.storage_trouble_for(own.digest);
-                SharedAttempt { outcome, as_of: trouble.map_or(began, |trouble| trouble.seen) }
-            };
-            let SharedAttempt { outcome, as_of } = running.join((model.digest, part.clone()), attempt).await;
-            if outcome.is_ok() || is_retry || as_of >= asked {
-                return outcome;
+        let (loader, own) = (self.clone(), model.clone());
+        let attempt = async move {
+            let began = Instant::now();
+            let outcome = work(loader.clone(), own.clone()).await;
+            let trouble = loader.relay.storage_trouble_for(own.digest);
+            SharedAttempt { outcome, as_of: trouble.map_or(began, |trouble| trouble.seen) }
+        };
+        match running.join((model.digest, part), attempt).await {
+            SharedAttempt { outcome: Err(Setback::Final(refusal)), as_of } if as_of < asked => {
+                Err(Setback::Stale(refusal))
             }
-            is_retry = true;
+            SharedAttempt { outcome, .. } => outcome,
         }
     }
 
-    async fn transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
+    async fn transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Setback> {
         let mut late_room = LateRoom::of(&fill);
-        loop {
-            match self.clone().try_to_transfer(model.clone(), fill.clone()).await {
-                Err(_) if late_room.has_come().await => {}
-                outcome => return outcome,
-            }
+        match self.try_to_transfer(model, fill.clone()).await {
+            Err(refusal) if late_room.has_come().await => Err(Setback::RoomCameLate(refusal)),
+            outcome => outcome.map_err(Setback::Final),
         }
     }
 

@@ -10,6 +10,7 @@ mod mend;
 pub mod metrics;
 mod reader;
 mod rebuild;
+mod retries;
 mod rivals;
 mod shared;
 mod slow_disk;
