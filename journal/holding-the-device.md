@@ -18,9 +18,9 @@ Only root's `run` and a volume's guard held a copy. An outside checker saw error
 | The gate hands the device to each reader, or to any root | Its holder can answer other users' calls with any bytes, and a container's root is not trusted with that. |
 | The agent or a third process holds it | It dies with the gate's container. |
 | systemd's descriptor store | Not built. It would serve other users on such hosts, but not containers. |
-| The gate hands a sealed copy to any reader | Not built. It would give other users an early start, but any of them could then hold a dead gate up. |
+| The gate hands a sealed copy to any reader | No socket carries one. It [seals the reader's own](#any-user-may-hold-it) instead. |
 
-**Cost.** A `run` that is not root, or is in a container, loses the early start: 137 s against 112 s in [the guide's measurement](../docs/guides/first-token.md).
+**Cost.** A reader that cannot hold the device loses the early start: 137 s against 112 s in [the guide's measurement](../docs/guides/first-token.md).
 
 ## Readers inherit it
 
@@ -40,9 +40,38 @@ So were those of a keeper that was stopped for over 2 s, since the agent then un
 - A killed process whose call the gate had read cannot die until the device closes, and has not closed its own copy. So the keeper, or `run` in its place, unregisters the device.
 - If nobody has done so after 2 s, the agent kills those that have inherited it, with their descendants, before it unmounts. If one is stuck, it forces the unmount.
 
-**A spread version** has no path but its gate, so there is nothing to wait for. A reader that could not hold the device got errors until it was killed, and is now refused.
-That breaks such readers of 0.3.0. To load it into one tier for them was weighed, but a version is spread only when neither tier can be cleared for it.
+## Any user may hold it
+
+At first a reader took the device from the gate with `pidfd_getfd`, as only root in the gate's pid namespace can. Most engines are not that, so they lost the early start, and were refused a spread version.
+
+**The rule.** A reader makes an empty, disabled ring, and names it in an extended attribute. The gate takes a copy of the ring, restricts it, enables it, and only then puts the device in.
+
+| option | outcome |
+| --- | --- |
+| The gate makes the ring and sends it, so that a reader needs no io_uring call | Our first plan, and a wrong guess. `sendmsg` refuses a ring with EINVAL, as we saw on Linux 7.3. And to let go is an io_uring call too. |
+| The gate plants it, with a seccomp listener of the reader's | Weighed. It would reach containers that forbid io_uring, against their profile's intent. They could not let go, so a killed reader would keep its GPU until an agent came. |
+| It sends a clone of the device that is open for neither reading nor writing | Weighed. Whoever can open `/dev/fuse` could clone that again. |
+| With no io_uring, only the keeper holds the device, or the command gets it unsealed | Weighed. The first is the wrong answer above, and the second lets a command that has dropped its privileges answer others. |
+| **The gate seals the reader's ring** | Built. It needs no new socket, and Python no longer takes the device by itself. Volumes and root's Rust readers still do, since that works with no io_uring. |
+
+- **No holder can use it.** The kernel takes restrictions once, and only from a ring that has done nothing. They leave a no-op, and putting files in or letting go of them.
+- **None can let go for another,** since each has its own ring.
+- **None can keep a dead gate.** After 2 s the agent kills the holders that it finds, which now include a paused Rust reader. One that has closed its mark is not found. So if any killed process still cannot die a second later, the agent forces the unmount.
+- **A later kernel may open the seal.** A request that copies files between rings has been proposed (`IORING_REGISTER_CLONE_FILES`), and the draft that we read ignores restrictions.
+  So on a kernel with any request past those that we know, the gate serves only readers that may trace it. A command of root's `run` that drops its privileges still inherits the ring there.
+- **A filter may kill for the attempt,** so under any filter a child tries first. Before, every filtered reader waited, also one that was allowed io_uring.
+- **A wrong guess:** that closing a ring lets go of its files. It first waits for the thread that made it, which in a Rust reader was stuck in the dead gate. A thread that ends at once now makes it.
+- A holder can stall the 64 threads that fill rings, by keeping its rings locked. Later readers then wait for the whole version.
+
+**A spread version** has no path but its gate, so there is nothing to wait for. A reader that cannot hold the device got errors until it was killed, and is now refused. That breaks such readers of 0.3.0.
+
+| to serve them | why not |
+| --- | --- |
+| Load it into one tier | A version is spread only when neither tier can be cleared for it. |
+| A folder of links | `cp -a` and `find -type f` [miss the weights](gate.md). |
+| An overlay of both tiers' folders, or a bind for each file, in the gate's place | Not built, and the next step. It needs no process, but must outlast a dead gate, and be renewed whenever a file is mended or moves up. |
 
 **Left.** A container inherits nothing, so its calls fail if its guard and the plug-in are both killed with the gate.
+That takes two events. The guard is in the cgroup of the volume's own pod, which neither the deletion of our pods nor an OOM kill of their cgroups reaches.
 A Rust client that is `checking_itself` holds no device, since nothing would end its waits, and must ask `check` before it trusts what it saw.
 A program that passes only the lease's descriptor to a child must outlive that child. A process with no lease has no promise, though one that is inside a dead gate is still killed.

@@ -22,6 +22,9 @@ SHARD = "unet/w.safetensors"
 WEIGHTS = save({"w": numpy.arange(8)})
 FILES = {"config.json": b"{}", "tokenizer/words": b"words", SHARD: WEIGHTS}
 CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
+FILTERED = [sys.executable, Path(__file__).parents[2] / "crates/cli/tests/cluster/local/gates/forbid.py"]
+# It may still read this Python and the cluster's folder, which may be closed to other users.
+STRANGER = ["setpriv", "--reuid=61004", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
 
 
 @pytest.fixture
@@ -53,7 +56,7 @@ print("opened")
 @pytest.fixture(params=["auto", "binds"])
 def start(request, cluster, held, ref, gates):
     """Starts a Python that has opened the model early, through a gate, as `model`."""
-    agent = cluster.add_agent(store=held.url, gate=request.param)
+    agent = cluster.add_agent(store=held.url, gate=request.param, socket_mode="666")
 
     def start(script, launcher=(), timeout=None):
         reader = open_early(agent, ref, script, launcher, timeout)
@@ -224,7 +227,7 @@ def test_so_is_a_containers_first_process(cluster, held, ref, gates):
     assert "will not come" in reader.stdout.read() and reader.wait() != 0
 
 
-@pytest.mark.parametrize("launcher", [CONTAINER, ["setpriv", "--bounding-set=-sys_ptrace"]])
+@pytest.mark.parametrize("launcher", [[*FILTERED, "refuse"], [*FILTERED, "kill"]])
 def test_one_that_cannot_hold_the_gates_device_says_so_and_waits(cluster, held, ref, gates, launcher):
     reader = open_early(
         cluster.add_agent(store=held.url), ref, f"print(model.has_arrived({SHARD!r}))", launcher
@@ -239,7 +242,11 @@ def gate_processes(cluster):
     found = []
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            files = [os.readlink(it) for it in (process / "fd").iterdir()]
+            files = []
+            for link in (process / "fd").iterdir():
+                # A busy server opens and closes files all the time.
+                with suppress(OSError):
+                    files.append(os.readlink(link))
             if "/dev/fuse" in files and any(it.startswith(f"{cluster.dir}/") for it in files):
                 found.append(int(process.name))
     return found
@@ -291,8 +298,9 @@ def test_it_and_any_outsider_are_ended_before_a_call_fails(cluster, start, kind)
     assert (outsider.stdout.read(), outsider.wait()) == ("", -signal.SIGKILL)
 
 
-def test_no_call_fails_though_its_watcher_and_the_agent_are_killed_with_the_gate(cluster, start):
-    reader = start("print()\nwhile os.path.isfile(shard): pass\nprint('absent')")
+@pytest.mark.parametrize("launcher", [[], [*FILTERED, "allow", *STRANGER]])
+def test_no_call_fails_though_its_watcher_and_the_agent_are_killed_with_the_gate(cluster, start, launcher):
+    reader = start("print()\nwhile os.path.isfile(shard): pass\nprint('absent')", launcher)
     assert reader.stdout.readline() == "\n"
     children = Path(f"/proc/{reader.pid}/task/{reader.pid}/children").read_text().split()
     [watcher] = [int(it) for it in children if b"watcher" in Path(f"/proc/{it}/cmdline").read_bytes()]
@@ -308,10 +316,13 @@ def test_no_call_fails_though_its_watcher_and_the_agent_are_killed_with_the_gate
 
 def test_one_that_cannot_hold_the_device_is_refused_a_spread_version(cluster, gates):
     ref = cluster.publish("spread", {f"{it}.bin": os.urandom(4 << 20) for it in range(4)})
-    agent = cluster.add_agent(ram_size="13MB", accel_dir=cluster.dir / "accel", accel_size="13MB")
+    agent = cluster.add_agent(
+        ram_size="13MB", accel_dir=cluster.dir / "accel", accel_size="13MB", socket_mode="666"
+    )
     argv = [sys.executable, "-c", f"import chainload; chainload.open('{ref}', socket='{agent.socket}')"]
-    subprocess.run(argv, check=True)
-    said = subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", *argv], capture_output=True, text=True)
+    for launcher in [], STRANGER:
+        subprocess.run([*launcher, *argv], check=True)
+    said = subprocess.run([*FILTERED, "refuse", *argv], capture_output=True, text=True)
     assert said.returncode == 1 and "raise --ram-size" in said.stderr
 
 

@@ -61,6 +61,12 @@ impl Check {
         self.gate.as_ref().map(|it| &it.sign_of_life)
     }
 
+    /// That gate's device.
+    #[doc(hidden)]
+    pub fn gates_device(&self) -> Result<Option<crate::device::SealedDevice>, Error> {
+        self.gate.as_ref().map_or(Ok(None), |it| it.sealed_device())
+    }
+
     /// That gate's mount point and device.
     #[doc(hidden)]
     pub fn gates_mount(&self) -> Option<(PathBuf, (u32, u32))> {

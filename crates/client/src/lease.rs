@@ -91,6 +91,12 @@ impl Lease {
         Check { path: self.path.clone(), gate }
     }
 
+    /// If a gate shows the version, its device, to hand down with the lease.
+    #[doc(hidden)]
+    pub fn gates_device(&self) -> Result<Option<crate::device::SealedDevice>, Error> {
+        self.as_check().gates_device()
+    }
+
     /// Lets a process that inherits the descriptor make [`Self::check`] too.
     pub fn check_order(&self) -> CheckOrder {
         let Check { path, gate } = self.as_check();

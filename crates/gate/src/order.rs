@@ -26,6 +26,8 @@ pub(crate) const ANY_FILE: u32 = u32::MAX;
 pub(crate) const ORDER_FOLLOWS: u8 = b'o';
 /// Any answer will do, unless it says that the service mounts no more gates.
 pub(crate) const ARE_YOU_THERE: u8 = 0;
+/// Whether its gates can give readers their device.
+pub(crate) const HAVE_YOU_RINGS: u8 = b'r';
 /// These two come with a descriptor.
 pub(crate) const MAKE_IMMUTABLE: u8 = b'i';
 pub(crate) const MAKE_MUTABLE: u8 = b'm';

@@ -25,8 +25,8 @@ use rustix::{
 };
 
 use crate::{
-    mount::{Keepers, peer_of},
-    order::{self, ARE_YOU_THERE, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, PATIENCE},
+    mount::{Keepers, peer_of, require_rings},
+    order::{self, ARE_YOU_THERE, HAVE_YOU_RINGS, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, PATIENCE},
 };
 
 /// After a failed `accept`, as when descriptors have run out.
@@ -68,6 +68,7 @@ fn attend(line: &UnixStream, user: u32, keepers: &Keepers) -> io::Result<()> {
             );
             Ok(())
         }
+        (HAVE_YOU_RINGS, None) => require_rings().map(|()| order::answer(line, &Ok(()))),
         (ORDER_FOLLOWS, None) => keepers.start(line.try_clone()?),
         (kind @ (MAKE_IMMUTABLE | MAKE_MUTABLE), Some(file)) => {
             let found = fstat(&file)?;

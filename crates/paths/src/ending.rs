@@ -144,6 +144,16 @@ pub fn lineage(process: &Path) -> impl Iterator<Item = PathBuf> {
     std::iter::successors(Some(process.to_owned()), parent)
 }
 
+/// Whether the process has been killed, but one of its threads is in a call that it cannot leave.
+pub fn cannot_die(process: &Path) -> bool {
+    // The 31st field has the signals that the thread has yet to take.
+    let is_killed = |it: String| it.parse::<u64>().is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0);
+    let mut threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten().map(|it| it.path());
+    threads.any(|it| {
+        stat_field(&it, 3).is_some_and(|it| it == "D") && stat_field(&it, 31).is_some_and(is_killed)
+    })
+}
+
 fn number_of(folder: &Path) -> Option<i32> {
     folder.file_name()?.to_str()?.parse().ok()
 }

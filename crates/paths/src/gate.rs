@@ -1,9 +1,16 @@
 //! The names by which a gate and its readers understand each other. `docs/reference/socket-protocol.md` tells them for
 //! other languages. Both also ask here who is inside a gate.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
+    path::Path,
+};
 
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 
 /// What `ps` shows. It is not the agent's name, since whoever kills agents means to spare their readers.
 pub const NAME: &std::ffi::CStr = c"model-gate";
@@ -20,6 +27,9 @@ pub const BINDS_ATTRIBUTE: &str = "user.chainload.binds";
 pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
 /// With a [`thread_name`] after it, an extended attribute of a gated directory: `1` while that thread may be waiting there, and else `0`.
 pub const AWAITED_ATTRIBUTE: &str = "user.chainload.awaited.";
+/// With the number of the asker's new [`Ring`](crate::ring::Ring) after it, an extended attribute of a gate's mount point:
+/// [`GATED`] once the gate has put its device in that ring, or why it has not.
+pub const HOLD_ATTRIBUTE: &str = "user.chainload.hold.";
 /// In the mode of a gate's FIFO, while the version is whole and no path leads through the gate.
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
@@ -52,21 +62,31 @@ pub fn insiders(device: Device) -> impl Fn(&Path) -> bool {
     move |process| works_in(process, device) || binds_count && was_given(process, device)
 }
 
-/// Whether the process is a reader that keeps the device of the gate with this sign of life. Such a one has the device in
-/// an io_uring, and the sign of life open with `O_PATH`, whose link in `/proc` has no permissions.
+/// For a reader to keep open beside a gate's device, so that the agent [finds it](has_inherited).
+pub fn mark(alive: &fs::File) -> std::io::Result<OwnedFd> {
+    let link = format!("/proc/self/fd/{}", alive.as_raw_fd());
+    Ok(rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Whether the process is a reader that keeps the device of the gate with this sign of life. One of its threads has the
+/// device, perhaps in an io_uring, and it has the [`mark`], whose link in `/proc` has no permissions.
 pub fn has_inherited(process: &Path, alive: &fs::Metadata) -> bool {
-    let open = |name: &'static str| {
-        let all = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+    let open = |owner: &Path, name: &'static str| {
+        let all = fs::read_dir(owner.join("fd")).into_iter().flatten().flatten();
         all.filter(move |it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
     };
     let is_the_mark = |link: fs::DirEntry| {
         link.metadata().is_ok_and(|it| it.mode() & 0o777 == 0)
             && link.path().metadata().is_ok_and(|it| (it.dev(), it.ino()) == (alive.dev(), alive.ino()))
     };
-    let has_a_device = |ring: fs::DirEntry| {
-        fs::read_to_string(process.join("fdinfo").join(ring.file_name())).is_ok_and(|it| it.contains("fuse"))
+    let has_a_device = |thread: fs::DirEntry| {
+        let about =
+            |ring: fs::DirEntry| fs::read_to_string(thread.path().join("fdinfo").join(ring.file_name()));
+        open(&thread.path(), "/dev/fuse").next().is_some()
+            || open(&thread.path(), "anon_inode:[io_uring]").flat_map(about).any(|it| it.contains("fuse"))
     };
-    open(ALIVE).any(is_the_mark) && open("anon_inode:[io_uring]").any(has_a_device)
+    open(process, ALIVE).any(is_the_mark)
+        && fs::read_dir(process.join("task")).into_iter().flatten().flatten().any(has_a_device)
 }
 
 /// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.

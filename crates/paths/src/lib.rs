@@ -10,6 +10,7 @@ mod handles;
 mod links;
 pub mod named_lease;
 pub mod record;
+pub mod ring;
 mod users;
 
 use std::{

@@ -105,9 +105,18 @@ impl Doctor {
             )
         }));
         let gate = self.config.tiers.gate.clone();
-        findings.extend(apart(move || gate.trouble()).await.flatten().map(|cause| {
-            Finding::warn("gate", "there is none, so `run --early` waits for all the weights", cause)
-        }));
+        let check_gate = move || {
+            let found = "`run --early` and Python wait for all the weights, and are refused a spread version";
+            match gate.trouble() {
+                Some(cause) => Some(Finding::warn(
+                    "gate",
+                    "there is none, so `run --early` waits for all the weights",
+                    cause,
+                )),
+                None => gate.trouble_for_holders().map(|cause| Finding::warn("gate", found, cause)),
+            }
+        };
+        findings.extend(apart(check_gate).await.flatten());
 
         let mut estimate = None;
         if let Some((model, manifest)) = model.zip(storage.manifest) {

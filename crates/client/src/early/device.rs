@@ -1,12 +1,16 @@
 //! The kernel fails a gate's calls only once nobody has its `/dev/fuse` open. So whoever keeps a copy of that
 //! descriptor can end a dead gate's readers before they take any file for absent.
 //!
-//! A copy could also answer other users' calls. So no gate hands it out, and only one who may trace the gate can take it.
+//! A copy could also answer other users' calls. So a gate hands it out only [sealed](SealedDevice). One who may trace the
+//! gate can take it as it is, which needs no io_uring.
 
 use std::{
     fs::{self, File},
     iter,
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::PathBuf,
     sync::mpsc,
     thread,
@@ -31,17 +35,22 @@ pub struct HeldDevice {
 }
 
 impl HeldDevice {
-    /// Of the gate with this sign of life.
-    #[expect(unsafe_code, reason = "no library that we use wraps `close_range`")]
+    /// Of the gate with this sign of life, if this process may trace that.
     pub fn of(alive: PathBuf) -> Option<Self> {
-        let (tell, held) = mpsc::channel();
+        Self::new(copy_device(&listen_to(&alive).ok()?)?)
+    }
+
+    /// `device` may be sealed.
+    #[expect(unsafe_code, reason = "no library that we use wraps `close_range`")]
+    pub(super) fn new(device: OwnedFd) -> Option<Self> {
+        let ((tell, held), number) = (mpsc::channel(), device.as_raw_fd() as u32);
         let hold = move || {
             _ = SigSet::all().thread_block();
-            // SAFETY: other threads keep their descriptors, and this one uses only those that it opens from now on.
-            let code =
-                unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-            (code == 0).then_some(())?;
-            let _device = copy_device(&listen_to(&alive).ok()?)?;
+            // SAFETY: other threads keep their descriptors, and this one uses none. Its end closes the one that is left.
+            let close = |first: u32, last: u32| unsafe {
+                libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) == 0
+            };
+            (close(number + 1, u32::MAX) && (number == 0 || close(0, number - 1))).then_some(())?;
             let (wanted, dropped) = mpsc::channel();
             tell.send(Self { _wanted: wanted }).ok()?;
             dropped.recv().ok()
@@ -52,7 +61,7 @@ impl HeldDevice {
 }
 
 /// Whether to try [`copy_device`]. A filter of system calls may kill us for that, as systemd's does.
-pub fn may_copy_device() -> bool {
+pub(super) fn may_copy_device() -> bool {
     geteuid().is_root() && secure_computing_mode() == Ok(SecureComputingMode::Disabled)
 }
 

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Read,
-    os::unix::fs::MetadataExt,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::Duration,
@@ -11,7 +11,7 @@ use std::{
 
 use chainload_paths::gate::{
     AWAITED_ATTRIBUTE, BYPASSED, Device, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE,
-    device_of_folder, insiders, thread_name, was_given, works_in,
+    device_of_folder, insiders, mark, thread_name, was_given, works_in,
 };
 use chainload_paths::{ending::Stopped, without_name};
 use nix::sys::signal::SigSet;
@@ -21,7 +21,10 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::device::{HeldDevice, SealedDevice, copy_device, may_copy_device};
+use super::{
+    device::{HeldDevice, SealedDevice, copy_device, may_copy_device},
+    sealed,
+};
 use crate::{Error, Progress, Stage, protocol::Showing};
 
 /// A gate answers in microseconds, unless it has been stopped.
@@ -29,8 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const UNSEEN: &str =
     "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation";
-const UNHELD: &str = "if the gate were killed, late files would look absent; only root can prevent that, \
-    with CAP_SYS_PTRACE, the gate's pid namespace, io_uring and no seccomp filter";
+pub(super) const SILENT: &str = "the gate does not answer";
 
 /// How this process sees a version's directory.
 #[derive(Debug)]
@@ -49,6 +51,8 @@ pub(crate) struct Watch {
     pub sign_of_life: File,
     place: Place,
     is_lost: OnceLock<bool>,
+    /// Whether this process can hold its device, or why not. A reader is let in by the first answer.
+    holding: OnceLock<Result<(), String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,30 +87,31 @@ impl Sight {
         // The mount itself is asked, since `path` moves on as soon as the version is whole.
         let mount_point = mount_point_beside(fifo);
         let path = mount_point.clone();
-        let found = ask(move || {
-            let mut text = [0; 512];
-            let verdict = getxattr(&path, VERDICT_ATTRIBUTE, &mut text);
-            (verdict.map(|len| String::from_utf8_lossy(&text[..len]).into_owned()), device_of_folder(&path))
-        });
+        let found = ask(move || (attribute(&path, VERDICT_ATTRIBUTE), device_of_folder(&path)));
         let is_bypassed = sign_of_life.metadata().is_ok_and(|it| it.mode() & BYPASSED != 0);
         match found {
             _ if is_bypassed && !showing.spread => Self::Plain,
             _ if has_no_writer(&sign_of_life) => Self::Barred("the gate has ended".into()),
             Some((Ok(verdict), Some(device))) if verdict == GATED => {
                 let place = Place { fifo: fifo.clone(), device };
-                Self::Gated(Arc::new(Watch { sign_of_life, place, is_lost: OnceLock::new() }))
+                Self::Gated(Arc::new(Watch {
+                    sign_of_life,
+                    place,
+                    is_lost: OnceLock::new(),
+                    holding: OnceLock::new(),
+                }))
             }
             Some((Ok(cause), _)) if cause != GATED => Self::Barred(cause),
             Some((Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT), _)) => Self::Ungated(UNSEEN.into()),
             Some((Err(cause), _)) => Self::Barred(format!("the gate has failed: {cause}")),
-            _ => Self::Barred("the gate does not answer".into()),
+            _ => Self::Barred(SILENT.into()),
         }
     }
 
     /// Why a reader must not go through the gate. One that `has_heirs` hands its lease down to other processes.
     pub fn why_barred(&self, has_heirs: bool) -> Option<&str> {
         match self {
-            Self::Gated(watch) if !watch.can_be_held(has_heirs) => Some(UNHELD),
+            Self::Gated(watch) => watch.why_unheld(has_heirs),
             Self::Barred(cause) => Some(cause),
             _ => None,
         }
@@ -122,7 +127,12 @@ impl Sight {
 
 impl Watch {
     pub fn resume(place: Place) -> Option<Self> {
-        Some(Self { sign_of_life: listen_to(&place.fifo).ok()?, place, is_lost: OnceLock::new() })
+        Some(Self {
+            sign_of_life: listen_to(&place.fifo).ok()?,
+            place,
+            is_lost: OnceLock::new(),
+            holding: OnceLock::new(),
+        })
     }
 
     /// `None` once it has gone and harmed nobody. Another gate may have its place by now.
@@ -140,15 +150,39 @@ impl Watch {
         any_waiter(|thread| thread_name(thread).is_some_and(may_wait))
     }
 
-    fn can_be_held(&self, has_heirs: bool) -> bool {
-        match has_heirs {
-            true => SealedDevice::of(&self.sign_of_life).is_some(),
-            false => may_copy_device() && copy_device(&self.sign_of_life).is_some(),
+    fn why_unheld(&self, has_heirs: bool) -> Option<&str> {
+        let try_it = || match !has_heirs && may_copy_device() && copy_device(&self.sign_of_life).is_some() {
+            true => Ok(()),
+            false => self.seal().map(drop),
+        };
+        self.holding.get_or_init(try_it).as_ref().err().map(String::as_str)
+    }
+
+    fn seal(&self) -> Result<OwnedFd, String> {
+        let explain = |it| format!("if the gate were killed, late files would look absent, since {it}");
+        sealed::obtain(self.mount().0).map(|it| it.0).map_err(explain)
+    }
+
+    /// It fails if the reader was let in on the strength of that, and still needs it.
+    pub fn sealed_device(&self) -> Result<Option<SealedDevice>, Error> {
+        match self.seal() {
+            Err(cause) if self.holding.get() == Some(&Ok(())) && !self.has_died() && !self.is_bypassed() => {
+                Err(Error::NoGate(cause))
+            }
+            outcome => Ok(outcome.ok().map(Into::into)),
         }
     }
 
-    pub fn hold(&self) -> Option<HeldDevice> {
-        may_copy_device().then(|| HeldDevice::of(self.place.fifo.clone()))?
+    /// With its [`mark`], in case this process is stopped when the gate dies.
+    pub fn hold(&self) -> Option<(HeldDevice, Option<OwnedFd>)> {
+        let held = match may_copy_device().then(|| HeldDevice::of(self.place.fifo.clone())).flatten() {
+            Some(held) => Ok(held),
+            None => {
+                self.seal().and_then(|it| HeldDevice::new(it).ok_or("no thread can hold the gate".into()))
+            }
+        };
+        _ = self.holding.set(held.as_ref().map(drop).map_err(String::clone));
+        Some((held.ok()?, mark(&self.sign_of_life).ok()))
     }
 
     pub fn has_died(&self) -> bool {
@@ -241,7 +275,12 @@ pub(crate) fn target_in_a_gate(path: &Path) -> Option<PathBuf> {
     fs::read_link(without_name(path)).ok().filter(|it| it.iter().any(|name| name == GATES))
 }
 
-fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+pub(super) fn attribute(path: &Path, name: &str) -> Result<String, Errno> {
+    let mut text = [0; 512];
+    getxattr(path, name, &mut text).map(|len| String::from_utf8_lossy(&text[..len]).into_owned())
+}
+
+pub(super) fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
     ask_within(PATIENCE, call)
 }
 

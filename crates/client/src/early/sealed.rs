@@ -1,74 +1,46 @@
-//! A descriptor that keeps a gate's [device](super::device) open, and is of no other use.
+//! A [`Ring`] that the gate has sealed, and put its [device](super::device) in.
 //!
-//! Readers inherit it beside their lease, so a dead gate's calls wait for as long as any of them lives. It is an io_uring
-//! that has the device registered and allows no operation, since the device itself could answer other users' calls.
-
-#![expect(unsafe_code, reason = "no library that we use wraps io_uring")]
+//! Readers inherit it beside their lease, so a dead gate's calls wait for as long as any of them lives.
 
 use std::{
-    fs::File,
-    os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    path::PathBuf,
 };
 
-use nix::libc::{SYS_io_uring_register, SYS_io_uring_setup, syscall};
+use chainload_paths::{
+    gate::{GATED, HOLD_ATTRIBUTE},
+    ring::Ring,
+};
 
-use super::device::{copy_device, may_copy_device};
+use super::gate::{SILENT, ask, attribute};
 
-// From linux/io_uring.h.
-const SETUP_R_DISABLED: u32 = 1 << 6;
-const REGISTER_FILES: u8 = 2;
-const UNREGISTER_FILES: u8 = 3;
-const REGISTER_RESTRICTIONS: u8 = 11;
-const REGISTER_ENABLE_RINGS: u8 = 12;
-const RESTRICTION_REGISTER_OP: u16 = 0;
-const RESTRICTION_SQE_OP: u16 = 1;
-const OP_NOP: u8 = 0;
-
-#[repr(C)]
-struct Restriction(u16, u8, [u8; 13]);
+/// A server that dies halfway leaves a ring that its successor cannot seal again.
+const TRIES: usize = 3;
 
 /// Dropping it lets go of the device, for all who have a copy. A reader that is killed in a call cannot close its own.
-pub struct SealedDevice(OwnedFd);
+pub struct SealedDevice(Ring);
 
-impl SealedDevice {
-    /// Of the gate with this sign of life.
-    pub fn of(alive: &File) -> Option<Self> {
-        let device = may_copy_device().then(|| copy_device(alive))??;
-        let mut parameters = [0_u32; 30];
-        parameters[2] = SETUP_R_DISABLED;
-        // SAFETY: the array has the size of `io_uring_params`, and what the call returns is a new descriptor.
-        let ring = unsafe {
-            let number = syscall(SYS_io_uring_setup, 1, parameters.as_mut_ptr());
-            (number >= 0).then(|| Self(OwnedFd::from_raw_fd(number as i32)))?
-        };
-        // One of each kind, since newer kernels restrict only the kinds that are named.
-        let allowed = [(RESTRICTION_REGISTER_OP, UNREGISTER_FILES), (RESTRICTION_SQE_OP, OP_NOP)];
-        let allowed = allowed.map(|(kind, code)| Restriction(kind, code, [0; 13]));
-        // SAFETY: each request gets the type that it reads.
-        unsafe {
-            ring.register(REGISTER_FILES, &[device.as_raw_fd()])?;
-            ring.register(REGISTER_RESTRICTIONS, &allowed)?;
-            ring.register::<u8>(REGISTER_ENABLE_RINGS, &[])?;
+/// From the gate on this mount point. The error says why not.
+pub(super) fn obtain(mount_point: PathBuf) -> Result<Ring, String> {
+    // The thread that makes a ring must have ended. Closing the ring would wait for it, though it is stuck in a dead gate.
+    let attempt = |path: PathBuf| {
+        let ring = Ring::new().map_err(|it| format!("this process cannot use io_uring: {it}"))?;
+        match attribute(&path, &format!("{HOLD_ATTRIBUTE}{}", ring.as_fd().as_raw_fd())) {
+            Ok(answer) if answer == GATED => Ok(ring),
+            answer => Err(answer.unwrap_or_else(|it| format!("the gate is older, or has failed: {it}"))),
         }
-        Some(ring)
-    }
-
-    /// # Safety
-    /// The request must only read, and only an array of `T`.
-    unsafe fn register<T>(&self, request: u8, items: &[T]) -> Option<()> {
-        let start = if items.is_empty() { std::ptr::null() } else { items.as_ptr() };
-        // SAFETY: the kernel reads no more than `items`.
-        let code = unsafe {
-            syscall(SYS_io_uring_register, self.0.as_raw_fd(), u32::from(request), start, items.len())
-        };
-        (code == 0).then_some(())
-    }
+    };
+    let attempts = move || {
+        (1..TRIES)
+            .fold(attempt(mount_point.clone()), |last, _| last.or_else(|_| attempt(mount_point.clone())))
+    };
+    ask(attempts).ok_or(SILENT)?
 }
 
-/// For a copy that was inherited.
+/// For one that was obtained, or inherited.
 impl From<OwnedFd> for SealedDevice {
     fn from(ring: OwnedFd) -> Self {
-        Self(ring)
+        Self(Ring(ring))
     }
 }
 
@@ -80,7 +52,6 @@ impl AsFd for SealedDevice {
 
 impl Drop for SealedDevice {
     fn drop(&mut self) {
-        // SAFETY: it reads nothing.
-        unsafe { self.register::<u8>(UNREGISTER_FILES, &[]) };
+        self.0.let_go();
     }
 }

@@ -18,8 +18,8 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{
     Place, Plan,
-    mount::Keepers,
-    order::{self, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, Order},
+    mount::{Keepers, require_rings},
+    order::{self, HAVE_YOU_RINGS, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, Order},
     service,
 };
 
@@ -80,6 +80,18 @@ impl Gate {
                 Err(cause) => Some(cause.to_string()),
             },
         }
+    }
+
+    /// Blocks. Why a gate that has no other [trouble](Self::trouble) could not give every reader its device.
+    pub fn trouble_for_holders(&self) -> Option<String> {
+        let outcome = match &self.starter {
+            Starter::Off | Starter::Unable(_) => Ok(()),
+            Starter::Own(_) => require_rings(),
+            Starter::Service(service) => {
+                service.ask(HAVE_YOU_RINGS, &[]).and_then(|it| order::await_answer(&it))
+            }
+        };
+        outcome.err().map(|it| it.to_string())
     }
 
     /// Blocks until the plan's mount point, which must exist, shows it. Take a [`Hold`] at once, or the gate will end.

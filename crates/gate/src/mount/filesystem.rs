@@ -7,7 +7,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_paths::gate::{AWAITED_ATTRIBUTE, BINDS_ATTRIBUTE, LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
+use chainload_paths::gate::{
+    AWAITED_ATTRIBUTE, BINDS_ATTRIBUTE, HOLD_ATTRIBUTE, LATE_ATTRIBUTE, VERDICT_ATTRIBUTE,
+};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
     OpenFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr,
@@ -15,7 +17,7 @@ use fuser::{
 };
 
 use super::{
-    binds,
+    binds, holders,
     server::Server,
     tree::{Node, Tree},
     waiting::Open,
@@ -188,6 +190,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if let Some(ring) = name.to_str().and_then(|it| it.strip_prefix(HOLD_ATTRIBUTE)?.parse().ok()) {
+            return holders::serve(self.server.clone(), request.pid(), ring, move |it| give(it, room, reply));
+        }
         let waiter = name.to_str().and_then(|it| it.strip_prefix(AWAITED_ATTRIBUTE));
         let value = match self.file(inode) {
             None if name == VERDICT_ATTRIBUTE => self.server.verdict(request.pid()),
@@ -197,10 +202,14 @@ impl fuser::Filesystem for Filesystem {
             Some((file, _)) if name == LATE_ATTRIBUTE && self.server.gate.copy.find(file).is_none() => "1",
             _ => return reply.error(Errno::ENODATA),
         };
-        match room as usize {
-            0 => reply.size(value.len() as u32),
-            room if room < value.len() => reply.error(Errno::ERANGE),
-            _ => reply.data(value.as_bytes()),
-        }
+        give(value, room, reply);
+    }
+}
+
+fn give(value: &str, room: u32, reply: ReplyXattr) {
+    match room as usize {
+        0 => reply.size(value.len() as u32),
+        room if room < value.len() => reply.error(Errno::ERANGE),
+        _ => reply.data(value.as_bytes()),
     }
 }

@@ -9,6 +9,7 @@ mod backings;
 mod binds;
 mod copy;
 mod filesystem;
+mod holders;
 mod keeper;
 mod notes;
 mod reader;
@@ -28,6 +29,7 @@ use std::{
 };
 
 pub use chainload_paths::gate::NAME;
+pub(crate) use holders::require_rings;
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use parking_lot::Mutex;
 pub use stranded::end_all_inside;

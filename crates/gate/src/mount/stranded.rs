@@ -5,7 +5,7 @@
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
 use chainload_paths::{
-    ending::lineage,
+    ending::{cannot_die, lineage},
     gate::{Device, device_of_folder, has_inherited, insiders},
 };
 use nix::unistd::setfsuid;
@@ -58,6 +58,8 @@ fn end_heirs(root: &fs::File, device: Device, alive: &Path) -> io::Result<()> {
     let Ok(alive) = alive.symlink_metadata() else { return Ok(()) };
     let mut heirs = Stopped::default();
     heirs.add_all(|process| lineage(process).any(|it| as_its_owner(&it, |it| has_inherited(it, &alive))))?;
+    // One who keeps the device and cannot be found must not hold up those whom others have killed.
+    heirs.add_all(cannot_die)?;
     if heirs.is_empty() {
         return Ok(());
     }

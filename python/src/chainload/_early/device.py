@@ -1,27 +1,31 @@
 """The kernel fails a gate's calls only once nobody has its `/dev/fuse` open. Until then they wait.
 
-So whoever holds a copy can kill a dead gate's readers first. It follows the Rust client's `early/device.rs`
-and `early/sealed.rs`.
+So whoever holds a copy can kill a dead gate's readers first. It follows the Rust client's `early/sealed.rs`.
 """
 
 import ctypes
 import fcntl
 import os
 import signal
-import struct
-from contextlib import ExitStack, suppress
+import subprocess
+import sys
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
-UNHELD = (
-    "if the gate were killed, late files would look absent; only root can prevent that, "
-    "with CAP_SYS_PTRACE, the gate's pid namespace, io_uring and no seccomp filter"
-)
-FLOCK = struct.Struct("hhqqi4x")
-IO_URING_SETUP, IO_URING_REGISTER, PIDFD_OPEN, PIDFD_GETFD = 425, 427, 434, 438
+from .._errors import TimedOut
+from .._gate import GATED, PATIENCE_SECONDS, SILENT, within
+
+HOLD_ATTRIBUTE = "user.chainload.hold."
+UNHELD = "if the gate were killed, late files would look absent, since "
+# A server that dies halfway leaves a ring that its successor cannot seal again.
+TRIES = 3
+IO_URING_SETUP, IO_URING_REGISTER = 425, 427
 # From linux/io_uring.h.
-SETUP_R_DISABLED = 1 << 6
-REGISTER_FILES, UNREGISTER_FILES, REGISTER_RESTRICTIONS, REGISTER_ENABLE_RINGS = 2, 3, 11, 12
-ONLY_UNREGISTER_AND_NOP = struct.pack("HB13xHB13x", 0, UNREGISTER_FILES, 1, 0)
+SETUP_R_DISABLED, UNREGISTER_FILES = 1 << 6, 3
+# Both calls fail, unless a filter kills for them. The `prctl` forbids a core dump.
+PROBE = f"""import ctypes; c = ctypes.CDLL(None); c.prctl(4, 0)
+c.syscall({IO_URING_SETUP}, 0, None); c.syscall({IO_URING_REGISTER}, 1 << 30, 0, None, 0); print()"""
 
 
 def _call(*words: object) -> int:
@@ -37,31 +41,37 @@ def let_go(ring: int) -> None:
         _call(IO_URING_REGISTER, ring, UNREGISTER_FILES, None, 0)
 
 
-def hold_device(fifo: int) -> list[int]:
+def hold_device(fifo: int, mount_point: Path) -> list[int] | str:
     """An io_uring that keeps the device and can do nothing with it, and the mark by which the agent finds us.
 
-    Whatever this process starts inherits both. There are none unless it may copy the device from the gate.
+    Whatever this process starts inherits both. A text says why there are none.
     """
-    with suppress(OSError, StopIteration), ExitStack() as stack:
+    for _ in range(TRIES):
+        try:
+            opened = [_new_ring()]
+        except OSError:
+            return "this process cannot use io_uring"
+        try:
+            ask = partial(os.getxattr, mount_point, f"{HOLD_ATTRIBUTE}{opened[0]}")
+            if (answer := within(PATIENCE_SECONDS, ask).decode()) == GATED:
+                opened.append(os.open(f"/proc/self/fd/{fifo}", os.O_PATH))
+                return [fcntl.fcntl(it, fcntl.F_DUPFD, 3) for it in opened]
+        except TimedOut:
+            return SILENT
+        except OSError as cause:
+            answer = f"the gate is older, or has failed: {cause}"
+        finally:
+            for it in opened:
+                os.close(it)
+    return answer
 
-        def descriptor_from(*call: object) -> int:
-            stack.callback(os.close, found := _call(*call))
-            return found
 
-        # A filter of system calls may kill us for trying.
-        if os.geteuid() != 0 or b"\nSeccomp:\t0" not in Path("/proc/thread-self/status").read_bytes():
-            return []
-        *_, keeper = FLOCK.unpack(fcntl.fcntl(fifo, fcntl.F_GETLK, FLOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0)))
-        process = descriptor_from(PIDFD_OPEN, keeper, 0)
-        link = next(it for it in Path(f"/proc/{keeper}/fd").iterdir() if os.readlink(it) == "/dev/fuse")
-        device = descriptor_from(PIDFD_GETFD, process, int(link.name), 0)
-        ring = descriptor_from(IO_URING_SETUP, 1, (ctypes.c_uint32 * 30)(0, 0, SETUP_R_DISABLED))
-        _call(IO_URING_REGISTER, ring, REGISTER_FILES, struct.pack("i", device), 1)
-        _call(IO_URING_REGISTER, ring, REGISTER_RESTRICTIONS, ONLY_UNREGISTER_AND_NOP, 2)
-        _call(IO_URING_REGISTER, ring, REGISTER_ENABLE_RINGS, None, 0)
-        stack.callback(os.close, mark := os.open(f"/proc/self/fd/{fifo}", os.O_PATH))
-        return [fcntl.fcntl(it, fcntl.F_DUPFD, 3) for it in (ring, mark)]
-    return []
+def _new_ring() -> int:
+    # A filter of system calls may kill us for trying, as systemd's do. So a child tries first.
+    is_filtered = b"\nSeccomp:\t2" in Path("/proc/thread-self/status").read_bytes()
+    if is_filtered and not subprocess.run([sys.executable, "-ISc", PROBE], capture_output=True).stdout:
+        raise OSError
+    return _call(IO_URING_SETUP, 1, (ctypes.c_uint32 * 30)(0, 0, SETUP_R_DISABLED))
 
 
 def end_all_inside(copy: str, devices: set[int]) -> None:

@@ -23,7 +23,7 @@ class Guard:
     is_barred = False
     """A gate that cannot serve this process is in the way, until the version is whole."""
     _watcher: Watcher | None = None
-    _holds_device = False
+    _why_unheld: str | None = "a frozen program can start no watcher"
 
     def __init__(self, version: Version, ready: dict[str, Any], early: bool, timeout: float | None) -> None:
         """`ready` is the agent's reply."""
@@ -31,14 +31,14 @@ class Guard:
         if early and timeout is not None:
             version._deadline = time.monotonic() + timeout
         found = self._watch(ready["gate"], timeout) if ready.get("gate") else None
-        if ready.get("spread") and found == GATED and not self._holds_device:
+        if ready.get("spread") and found == GATED and self._why_unheld:
             self.close()
-            found = f"{UNHELD}; or raise --ram-size until it fits"
+            found = f"{UNHELD}{self._why_unheld}; or raise --ram-size until it fits"
         if ready.get("spread") and found != GATED:
             cause = found or ready.get("no_gate") or UNSEEN
             raise Error(f"{version.ref} lies in two tiers, and can be read only through a gate, but {cause}")
-        if early and found == GATED and ready.get("arriving") and not self._holds_device:
-            found = UNHELD
+        if early and found == GATED and ready.get("arriving") and self._why_unheld:
+            found = UNHELD + self._why_unheld
             logging.getLogger("chainload").warning("waiting for all of %s: %s", version.ref, found)
         self.is_barred = found not in (None, GATED)
         self._must_paths_wait = (
@@ -72,7 +72,8 @@ class Guard:
             found = verdict(self._version._folder, timeout)
             # A frozen program's `executable` is no Python.
             if found == GATED and sys.executable and not hasattr(sys, "frozen"):
-                held = hold_device(fifo)
-                self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name, held)
-                self._holds_device = bool(held)
+                home = Path(fifo_path).parent
+                held = hold_device(fifo, home.with_name("gates") / home.name)
+                self._why_unheld, held = (held, []) if isinstance(held, str) else (None, held)
+                self._watcher = Watcher(self._version, fifo, home.name, held)
             return found

@@ -1,6 +1,6 @@
 //! What a command has started keeps its lease when `run` and its keeper are killed, so it must keep the gate's device too.
 
-use super::{deaths::await_outcome, *};
+use super::{deaths::await_outcome, users::AS_A_STRANGER, *};
 
 /// A worker that waits for a late file, and one that keeps listing it. Returns `run`, its keeper and those two.
 fn start_workers(shell: &mut Shell) -> Result<[u32; 4]> {
@@ -10,6 +10,18 @@ fn start_workers(shell: &mut Shell) -> Result<[u32; 4]> {
     Ok([shell.run.0.id(), shell.ask("echo $PPID")?.parse()?, waiter, asker])
 }
 
+fn open_to_all(kind: &str) -> Result<Option<Rig>> {
+    let rig = Rig::new(&[kind, "--socket-mode=666"])?.filter(|_| chainload_abilities::can_trace());
+    rig.map(|rig| rig.host.folder("open", 0o777).map(|_| rig)).transpose()
+}
+
+/// It works in a folder that any user can write to.
+fn early_as(user: &[&str], rig: &Rig) -> Result<Shell> {
+    let mut shell = rig.shell(user, &["--early"])?;
+    assert_eq!(shell.ask("cd open && test -w . && echo up").with_context(|| rig.notes())?, "up");
+    Ok(shell)
+}
+
 fn are_gone(pids: &[u32]) -> Result<()> {
     let has_files = |pid| fs::read_dir(format!("/proc/{pid}/fd")).is_ok_and(|mut it| it.next().is_some());
     wait_until("they have gone", || !pids.iter().any(has_files))
@@ -17,11 +29,9 @@ fn are_gone(pids: &[u32]) -> Result<()> {
 
 #[test]
 fn no_call_fails_though_the_gate_run_its_keeper_and_the_agent_are_all_killed() -> Result<()> {
-    for kind in KINDS {
-        let Some(mut rig) = Rig::new(&[kind])?.filter(|_| chainload_abilities::can_trace()) else {
-            return Ok(());
-        };
-        let (mut shell, gate, absent) = (rig.early()?, rig.gate()?, rig.host.path("absent"));
+    for (kind, user) in KINDS.into_iter().flat_map(|it| [(it, &[][..]), (it, &AS_A_STRANGER)]) {
+        let Some(mut rig) = open_to_all(kind)? else { return Ok(()) };
+        let (mut shell, gate, absent) = (early_as(user, &rig)?, rig.gate()?, rig.host.path("open/absent"));
         let [run, keeper, waiter, asker] = start_workers(&mut shell)?;
         rig.agent = None;
         signal(run, Signal::STOP)?;
@@ -62,5 +72,38 @@ fn the_agent_ends_them_before_it_unmounts_a_dead_gate_whose_holders_are_stopped(
     let lives = fs::read_link(format!("/proc/{idler}/exe")).is_ok();
     [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::CONT)).and(noticed)?;
     assert_eq!((lives, shell.run.exit_code()?, rig.host.path("absent").exists()), (false, 1, false));
+    Ok(())
+}
+
+/// The holder has closed the mark by which the agent would find it, and nobody is left to let go for it.
+#[test]
+fn a_dead_gate_is_cleared_though_another_user_keeps_its_device() -> Result<()> {
+    let Some(rig) = open_to_all(KINDS[0])? else { return Ok(()) };
+    let (mut holder, mut shell) = (early_as(&AS_A_STRANGER, &rig)?, early_as(&[], &rig)?);
+    let helpers = [holder.run.0.id(), holder.ask("echo $PPID")?.parse()?];
+    let idler: u32 = holder
+        .ask("bash -c 'exec 101<&-; echo $$; exec sleep 300' >pid & until grep . pid; do :; done 2>&-")?
+        .parse()?;
+    signal(helpers[0], Signal::STOP)?;
+    helpers.into_iter().rev().try_for_each(|pid| signal(pid, Signal::KILL))?;
+    let [.., waiter, asker] = start_workers(&mut shell)?;
+    let cleared = kill(&rig.gate()?).and_then(|()| are_gone(&[waiter, asker]));
+    signal(idler, Signal::KILL).and(cleared)?;
+    assert_eq!((shell.run.exit_code()?, rig.host.path("open/absent").exists()), (1, false));
+    rig.leaves_no_mount()
+}
+
+#[test]
+fn a_reader_that_lets_go_of_the_device_does_so_for_nobody_else() -> Result<()> {
+    let Some(mut rig) = open_to_all(KINDS[0])? else { return Ok(()) };
+    let (mut other, mut shell, gate) = (early_as(&[], &rig)?, early_as(&AS_A_STRANGER, &rig)?, rig.gate()?);
+    let ([run, keeper, waiter, asker], absent) = (start_workers(&mut shell)?, rig.host.path("open/absent"));
+    rig.agent = None;
+    [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+    let waited =
+        kill(&gate).and_then(|()| other.run.exit_code()).and_then(|_| await_outcome(waiter, &absent));
+    [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::CONT)).and(waited)?;
+    are_gone(&[waiter, asker])?;
+    assert_eq!((shell.run.exit_code()?, absent.exists()), (1, false));
     Ok(())
 }

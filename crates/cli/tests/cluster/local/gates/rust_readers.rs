@@ -10,6 +10,9 @@ fn reader() -> Result<()> {
     let [Ok(socket), Ok(model), Ok(habit)] = ["CHAINLOAD_SOCKET", "MODEL", "HABIT"].map(std::env::var) else {
         return Ok(());
     };
+    if habit == "is a stranger" {
+        nix::unistd::setuid(super::super::STRANGER.into())?;
+    }
     let version = Client::new(socket).load_early(&model.parse()?, &Default::default(), |_| {})?;
     let _lock = (habit == "locks its log").then(|| std::io::stderr().lock());
     let (_unread, mut log) = std::io::pipe()?;
@@ -20,7 +23,7 @@ fn reader() -> Result<()> {
         rustix::stdio::dup2_stderr(&log)?;
     }
     println!("leased");
-    if habit == "does without" {
+    if habit == "does without" || habit == "is a stranger" {
         println!("{}", rustix::thread::gettid().as_raw_nonzero());
         return Ok(fs::read(version.path().join("late.bin"))
             .map(drop)
@@ -124,4 +127,33 @@ fn a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load() -> Result<()
     assert!(deaths::happens_promptly(|| matches!(reader.run.0.try_wait(), Ok(Some(_)))), "it waits on");
     assert_eq!(reader.run.exit_code()?, 65);
     Ok(())
+}
+
+#[test]
+fn one_that_is_not_root_ends_before_its_call_fails_also_if_it_is_paused() -> Result<()> {
+    for is_paused in [false, true] {
+        let Some(mut rig) = Rig::new(&["--socket-mode=666"])? else { return Ok(()) };
+        let _lease = early_lease(&rig)?;
+        let (mut reader, gate) = (start_reader(&rig, "is a stranger")?, rig.gate()?);
+        let thread = reader.hear()?.parse()?;
+        deaths::await_outcome(thread, &rig.host.path("absent"))?;
+        match is_paused {
+            true => stop_each_thread(reader.run.0.id(), thread)?,
+            false => rig.agent = None,
+        }
+        kill(&gate)?;
+        wait_until("it has ended", || matches!(reader.run.0.try_wait(), Ok(Some(_))))?;
+        assert_eq!(reader.run.0.wait()?.code(), (!is_paused).then_some(1));
+    }
+    Ok(())
+}
+
+/// The one that `waits` in the gate stops only once it has left.
+fn stop_each_thread(pid: u32, waits: u32) -> Result<()> {
+    signal(pid, Signal::STOP)?;
+    let is_still = |it: fs::DirEntry| {
+        it.file_name() == *waits.to_string()
+            || fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+    };
+    wait_until("it stops", || fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_still))
 }

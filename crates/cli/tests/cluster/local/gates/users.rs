@@ -14,12 +14,22 @@ use super::{
     *,
 };
 
-const AS_A_STRANGER: [&str; 5] =
+pub(super) const AS_A_STRANGER: [&str; 5] =
     ["setpriv", "--reuid=61004", "--regid=61004", "--clear-groups", "--no-new-privs"];
 
-/// `chainload gate`, with only the capabilities that the unit and the chart give it.
+/// To go before a command. `action` is what its seccomp filter does to io_uring: `allow`, `refuse` or `kill`.
+fn filtered(action: &'static str) -> [&'static str; 4] {
+    ["python3", "-c", include_str!("forbid.py"), action]
+}
+
 fn service(host: &Host, user: u32) -> Result<Background> {
-    let mut gate = host.program(None, "setpriv");
+    service_under(&[], host, user)
+}
+
+/// `chainload gate`, with only the capabilities that the unit and the chart give it.
+fn service_under(around: &[&str], host: &Host, user: u32) -> Result<Background> {
+    let mut gate = host.program(None, "env");
+    gate.args(around).arg("setpriv");
     gate.arg("--bounding-set=-all,+sys_admin,+setuid,+setgid,+linux_immutable,+fowner,+sys_ptrace,+kill");
     gate.args([crate::BINARY, "gate", "--gate-socket=gate.sock", "--user", &user.to_string()]);
     host.start(gate, "gate.sock")
@@ -43,11 +53,32 @@ fn early_as_a_stranger(rig: &Rig) -> Result<Shell> {
 }
 
 #[test]
-fn a_run_that_cannot_hold_the_gates_device_says_so_and_waits_for_the_whole_version() -> Result<()> {
-    let without_tracing = ["setpriv", "--bounding-set=-sys_ptrace"];
-    for around in [&AS_A_STRANGER[..], &without_tracing, &["unshare", "--pid", "--kill-child"]] {
-        let Some(rig) = Rig::new(&["--socket-mode=666"])? else { return Ok(()) };
-        waits_for_the_whole_version(&rig, around, "late files would look absent")?;
+fn other_users_and_containers_start_early_and_get_a_spread_version() -> Result<()> {
+    let container = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"];
+    let confined = [&container[..], &filtered("allow"), &AS_A_STRANGER].concat();
+    for (around, tiers) in
+        [&AS_A_STRANGER[..], &confined].into_iter().flat_map(|it| [(it, &[][..]), (it, &SPREAD)])
+    {
+        let Some(rig) = Rig::new(&[tiers, &["--socket-mode=666", "--gate-socket=gate.sock"]].concat())?
+        else {
+            return Ok(());
+        };
+        mount_change("/dev/shm", MountPropagationFlags::SHARED)?;
+        let _service = service(&rig.host, 0)?;
+        let mut shell = rig.shell(around, &["--early"])?;
+        assert_eq!(shell.ask("id -u").with_context(|| rig.notes())?, STRANGER.to_string());
+        rig.let_the_weights_go()?;
+        assert_eq!((&*shell.ask(SAME)?, shell.end()?), ("same", 0));
+        assert_eq!(rig.shell(around, &[])?.ask(SAME).with_context(|| rig.notes())?, "same");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_with_no_io_uring_says_so_and_waits_for_the_whole_version() -> Result<()> {
+    for action in ["refuse", "kill"] {
+        let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+        waits_for_the_whole_version(&rig, &filtered(action), "late files would look absent")?;
     }
     Ok(())
 }
@@ -57,10 +88,25 @@ fn one_that_cannot_hold_it_is_refused_a_spread_version() -> Result<()> {
     let Some(rig) = Rig::new(&[&SPREAD[..], &["--socket-mode=666"]].concat())? else { return Ok(()) };
     rig.let_the_weights_go()?;
     for flags in [&[][..], &["--early"]] {
-        assert_eq!(rig.shell(&AS_A_STRANGER, flags)?.end()?, 1);
+        assert_eq!(rig.shell(&filtered("refuse"), flags)?.end()?, 1);
         assert!(rig.notes().contains("raise --ram-size"), "{}", rig.notes());
     }
     assert_eq!(early_as_a_stranger(&rig)?.ask(SAME)?, "same");
+    Ok(())
+}
+
+#[test]
+fn a_gate_with_no_io_uring_shows_in_doctor_and_roots_rust_reader_still_starts_early() -> Result<()> {
+    for action in ["allow", "refuse", "kill"] {
+        let Some(rig) = Rig::new(&["--gate-socket=gate.sock"])? else { return Ok(()) };
+        let _service = service_under(&filtered(action), &rig.host, 0)?;
+        let report = String::from_utf8(rig.host.command(&["doctor"]).output()?.stdout)?;
+        assert_eq!(report.contains("io_uring"), action != "allow", "{report}");
+        if action != "allow" {
+            let _early = rust_readers::early_lease(&rig)?;
+            waits_for_the_whole_version(&rig, &[], "the gate cannot use io_uring")?;
+        }
+    }
     Ok(())
 }
 

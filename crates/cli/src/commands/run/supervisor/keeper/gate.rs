@@ -1,6 +1,6 @@
 //! Makes the calls into a dead gate wait, where they would fail, until its readers have been killed.
 //!
-//! That takes [the gate's device](SealedDevice), which only root can get. `run`, its keeper and the command all have it.
+//! That takes [the gate's device](SealedDevice). `run`, its keeper and the command all have it.
 
 use std::{
     fs::File,
@@ -12,8 +12,7 @@ use std::{
     path::PathBuf,
 };
 
-use chainload_client::{Check, device::SealedDevice};
-use rustix::fs::{Mode, OFlags};
+use chainload_client::{Check, Lease, device::SealedDevice};
 
 use crate::commands::run::hand_down;
 
@@ -25,8 +24,9 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn of(lease: &Check) -> Option<Self> {
-        Self::with(lease, SealedDevice::of(lease.gates_sign_of_life()?)?)
+    pub fn of(lease: &Lease) -> io::Result<Option<Self>> {
+        let device = lease.gates_device().map_err(io::Error::other)?;
+        Ok(device.and_then(|it| Self::with(&lease.check_order().accept(), it)))
     }
 
     pub fn with(lease: &Check, device: SealedDevice) -> Option<Self> {
@@ -43,8 +43,7 @@ impl Gate {
 
     /// With the mark by which the agent [finds those who have it](chainload_paths::gate::has_inherited).
     pub fn hand_down(&self) -> io::Result<()> {
-        let alive = format!("/proc/self/fd/{}", self.alive.as_raw_fd());
-        hand_down(rustix::fs::open(alive, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+        hand_down(chainload_paths::gate::mark(&self.alive)?)?;
         hand_down(&self.device)
     }
 

@@ -28,7 +28,8 @@ impl Kept {
     /// One that comes while the command runs. Only we then have its gate's device.
     pub fn added(number: RawFd, lock: File, order: &CheckOrder) -> Self {
         let kept = Self::new(number, lock, order, None);
-        Self { gate: Gate::of(&kept.check), ..kept }
+        let device = kept.check.gates_device().ok().flatten();
+        Self { gate: device.and_then(|it| Gate::with(&kept.check, it)), ..kept }
     }
 
     pub fn check(&self) -> Result<(), Error> {

@@ -89,7 +89,7 @@ impl Keeper {
         prepare: impl FnMut() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let leases = held.leases.all();
-        let gates = Vec::from_iter(leases.iter().map(|it| Gate::of(&it.check_order().accept())));
+        let gates = leases.iter().map(|it| Gate::of(it)).collect::<io::Result<Vec<_>>>()?;
         gates.iter().flatten().try_for_each(Gate::hand_down)?;
         let leases = leases.iter().zip(&gates).map(|(lease, gate)| {
             (lease.as_fd().as_raw_fd(), lease.check_order(), gate.as_ref().map(Gate::number))
