@@ -59,9 +59,9 @@ impl Agent {
         store.take_first_look();
         let cache = open_cache_that_fits(config)?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
-        let (addr, listener) = ports::listen(config, has_dead_holder)?;
+        let (addr, cards, listener) = ports::listen(config, has_dead_holder)?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
-        let dialer = Dialer::new(config.security.clone(), source);
+        let dialer = Dialer::new(config.security.clone(), source).with_cards(cards.clone());
         let (node, domain) = (config.node.clone(), config.domain.clone());
 
         let (state_dir, pins) = (config.state_dir.clone(), config.tiers.pins.clone());
@@ -131,6 +131,7 @@ impl Agent {
         };
         let reporter = Reporter {
             servers: Default::default(),
+            cards: (config.interfaces.as_slice().into(), cards),
             me: me.clone(),
             security: security.clone(),
             cache: cache.clone(),

@@ -9,6 +9,8 @@ use chainload_registry::Backend;
 use chainload_relay::RelayConfig;
 use chainload_wire::Security;
 
+use crate::interfaces;
+
 #[derive(Clone)]
 pub struct Config {
     pub node: String,
@@ -16,6 +18,8 @@ pub struct Config {
     pub labels: chainload_client::labels::Labels,
     pub listen: SocketAddr,
     pub advertise: Option<SocketAddr>,
+    /// The cards over which chunks are spread.
+    pub interfaces: Vec<String>,
     pub trust_proxy: bool,
     pub metrics_listen: Option<SocketAddr>,
     pub security: Security,
@@ -57,9 +61,15 @@ impl Config {
         if !bound.ip().is_unspecified() || matches!(self.registry, Backend::Alone) {
             return Ok(bound);
         }
-        let mut named = (self.node.as_str(), bound.port()).to_socket_addrs().into_iter().flatten();
-        named.find(|addr| !addr.ip().is_loopback() && addr.is_ipv4() == bound.is_ipv4()).with_context(|| {
+        let named = (self.node.as_str(), 0).to_socket_addrs().into_iter().flatten().map(|addr| addr.ip());
+        let named = Vec::from_iter(named.filter(|ip| !ip.is_loopback() && ip.is_ipv4() == bound.is_ipv4()));
+        let own = Vec::from_iter(interfaces::all().iter().map(|it| (it.ip(), interfaces::leads_out(it))));
+        let (ip, doubt) = interfaces::choose(&named, &own).with_context(|| {
             format!("{} resolves to no address that peers can reach; give --advertise IP:PORT", self.node)
-        })
+        })?;
+        if let Some(doubt) = doubt {
+            tracing::warn!("peers are told to call {ip}, but {doubt}; give --advertise IP:PORT");
+        }
+        Ok(SocketAddr::new(ip, bound.port()))
     }
 }

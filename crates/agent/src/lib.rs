@@ -9,6 +9,7 @@ mod config;
 mod doctor;
 mod fleet;
 mod history;
+mod interfaces;
 mod loads;
 mod manage;
 mod monitoring;

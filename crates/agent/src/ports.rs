@@ -3,27 +3,28 @@
 use std::{
     fs, io,
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
-use chainload_wire::{Advertised, Listener};
+use chainload_wire::{Advertised, Cards, Listener};
 use rustix::process::geteuid;
 use tracing::warn;
 
-use crate::Config;
+use crate::{Config, interfaces};
 
 /// How `/proc/net/tcp` marks a listening socket.
 const LISTENING: &str = "0A";
 
-/// The address for peers, and a listener as soon as one can be had.
+/// The address for peers, the cards that they are offered, and a listener as soon as one can be had.
 pub fn listen(
     config: &Config,
     has_dead_holder: bool,
-) -> anyhow::Result<(SocketAddr, impl Future<Output = Listener> + use<>)> {
+) -> anyhow::Result<(SocketAddr, Arc<Cards>, impl Future<Output = Listener> + use<>)> {
     let (wanted, security) = (config.listen, config.security.clone());
     let bind = move |addr| Listener::bind(addr, security.clone());
-    let listener = match bind(wanted) {
+    let mut listener = match bind(wanted) {
         Ok(listener) => Some(listener),
         Err(error) => {
             let cause = if wanted.port() != 0 && is_taken_by_another_user(wanted, &error) {
@@ -48,12 +49,15 @@ pub fn listen(
         warn!("--trust-proxy does nothing without --encrypt false; calls are encrypted");
     }
     let advertised = Advertised { addr, trusts_proxy: config.trust_proxy };
-    Ok((addr, async move {
+    let cards = listener.as_mut().map(|it| interfaces::open(&config.interfaces, it, addr)).transpose()?;
+    let cards = Arc::new(cards.unwrap_or_default());
+    Ok((addr, cards.clone(), async move {
         let mut listener = match listener {
             Some(listener) => listener,
             None => once_free(move || bind(wanted)).await,
         };
         listener.advertise(advertised);
+        listener.offer(cards);
         listener
     }))
 }

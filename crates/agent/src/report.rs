@@ -8,7 +8,7 @@ use chainload_client::{
     status::{Build, LoadStatus, Member, NodeStatus, Placing, Sources, StorageTrouble, TierUsage, Upstream},
 };
 use chainload_relay::{Count, Relay, Supplier, TransferStatus};
-use chainload_wire::Security;
+use chainload_wire::{Cards, Security};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,6 +27,8 @@ pub struct Reporter {
     pub loader: Arc<Loader>,
     pub rollouts: Arc<Rollouts>,
     pub servers: Servers,
+    /// The names that were given, and what came of them.
+    pub cards: (Arc<[String]>, Arc<Cards>),
 }
 
 /// What a status is to be about.
@@ -60,6 +62,7 @@ impl Reporter {
             versions: Vec::new(),
             history: None,
             servers: self.servers.list(),
+            links: crate::interfaces::status(&self.cards.0, &self.cards.1),
             retired: self.relay.retired(),
             received: Sources {
                 tier: self.cache.manage().counters().restored_bytes,

@@ -70,6 +70,9 @@ pub struct NodeStatus {
     pub history: Option<History>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<Server>,
+    /// One for each of its `--interfaces`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<LinkStatus>,
     /// The versions that it has lately heard to be retired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<Digest>,
@@ -95,6 +98,20 @@ pub struct NodeStatus {
 
 fn too_old_to_vouch() -> Option<String> {
     Some("its agent is too old to say whether it knows all its pins; upgrade it".into())
+}
+
+/// A network card, and the chunks that have crossed it since the agent started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub name: String,
+    /// `None` if the agent could not use it when it started.
+    pub addr: Option<SocketAddr>,
+    pub numa_node: Option<u16>,
+    pub is_up: bool,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    /// How often chunks had to be asked for on another card, whichever end was at fault.
+    pub losses: u64,
 }
 
 /// A server that follows a tag, in its own words.

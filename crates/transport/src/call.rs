@@ -8,7 +8,7 @@ use std::{future::pending, io, net::SocketAddr, sync::Arc, time::Duration};
 use chainload_chain::Node;
 use chainload_model::{ChunkId, Digest};
 use chainload_traffic::Counters;
-use chainload_wire::{Connection, Dialer, WireError, frame};
+use chainload_wire::{Connection, Dialer, Pair, WireError, frame};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
@@ -28,6 +28,10 @@ const STOPPED: Duration = Duration::from_secs(1);
 const REDIALS: u32 = 2;
 /// Between the tries of one call. Where one link in eight is dead, four tries in ten hear nothing, and all of these once in a thousand.
 const GAPS_MS: [u64; 7] = [100, 100, 100, 200, 200, 400, 800];
+
+/// When a call first tries another pair of cards, and how soon it tries each further one.
+const DETOUR: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(10));
+const MAX_DETOURS: usize = 8;
 
 /// A peer that cannot be told in this many finds the rot by scrubbing.
 const TRIES_TO_TELL: u32 = 5;
@@ -74,6 +78,13 @@ impl Caller {
         let is_line = matches!(hello, Hello::Control(_) | Hello::Index | Hello::Trunk);
         let patience = if is_line { Node::BUSY } else { Node::STALL };
         let mut connection = self.connect(peer, patience, tell).await?;
+        frame::write(&mut connection, hello).await?;
+        Ok(connection)
+    }
+
+    /// Keeps to one pair of cards. Its failure says nothing of the peer.
+    pub async fn call_by(&self, pair: Pair, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
+        let mut connection = step(async { Ok(self.dialer.dial_by(pair, peer).await?) }).await?;
         frame::write(&mut connection, hello).await?;
         Ok(connection)
     }
@@ -135,23 +146,35 @@ impl Caller {
         });
     }
 
+    /// The card with either node's own address may be dead, so the others follow, one by one. Only their success counts.
     async fn reach(&self, peer: SocketAddr) -> io::Result<TcpStream> {
-        race(
-            || self.dialer.connect(peer),
-            || FURTHER_TRIES.try_acquire().ok().zip(self.room_for_stream(1).ok()),
-        )
-        .await
+        let find_room = || FURTHER_TRIES.try_acquire().ok().zip(self.room_for_stream(1).ok());
+        let pairs = self.dialer.cards().pairs(peer).into_iter().take(MAX_DETOURS);
+        let detours = FuturesUnordered::from_iter(pairs.zip(0..).map(|(pair, turn)| async move {
+            sleep(DETOUR.0 + DETOUR.1 * turn).await;
+            let _room = find_room()?;
+            self.dialer.connect_by(pair).await.ok()
+        }));
+        let mut detours = detours.filter_map(std::future::ready);
+        tokio::select! {
+            biased;
+            direct = race(|| self.dialer.connect(peer), find_room) => match direct {
+                Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => detours.next().await.ok_or(error),
+                answer => answer,
+            },
+            Some(tcp) = detours.next() => Ok(tcp),
+        }
     }
 
     /// Until our first packet comes, a listener cannot tell us from a flood, and may drop us. That says nothing of its health.
     async fn introduce(&self, mut tcp: TcpStream, peer: SocketAddr) -> Result<Connection, WireError> {
         for _ in 0..REDIALS {
-            match self.dialer.introduce(tcp).await {
+            match self.dialer.introduce_to(tcp, peer).await {
                 Err(WireError::Io(_)) => tcp = self.reach(peer).await?,
                 outcome => return outcome,
             }
         }
-        self.dialer.introduce(tcp).await
+        self.dialer.introduce_to(tcp, peer).await
     }
 }
 

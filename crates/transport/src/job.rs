@@ -20,7 +20,7 @@ pub struct Job {
     pub id: ChunkId,
     pub chunk: Chunk,
     source: Source,
-    /// `None` while it is being filled, and once it has been committed.
+    /// `None` once it has been committed or given up.
     pub slot: Option<Slot>,
     pub outcome: Outcome,
     /// Its first bytes were wrong, and its source is to be asked once more before it is blamed.
@@ -30,6 +30,7 @@ pub struct Job {
     /// Where the next read of a pack is to leave the chunk's coding. It stays only if the chunk lands.
     pub coding: Option<Coding>,
     report: Box<dyn Fn(Report) + Send + Sync>,
+    watcher: Option<Box<dyn FnOnce(Option<Job>) + Send + Sync>>,
 }
 
 pub enum Report {
@@ -58,7 +59,13 @@ impl Job {
             arrived,
             coding: None,
             report: Box::new(report),
+            watcher: None,
         }
+    }
+
+    /// `watcher` hears when it ends. If it failed on the way, the watcher gets it back as new, and its session is not yet told.
+    pub fn watch(&mut self, watcher: impl FnOnce(Option<Job>) + Send + Sync + 'static) {
+        self.watcher = Some(Box::new(watcher));
     }
 
     /// Whether the bytes that have just come were wrong, and the same source should send them again.
@@ -74,24 +81,29 @@ impl Job {
     /// Reads the chunk straight into its place in the cache, and verifies it there.
     /// After a stall, it can be called again for the rest.
     pub async fn receive(&mut self, from: &mut ReadHalf<'_>, decoder: &mut Decoder) -> io::Result<()> {
-        let Some(mut slot) = self.slot.take() else { return Ok(()) };
         decoder.arrived = Some(self.arrived.clone());
-        loop {
-            let spare = if decoder.is_bare() { slot.spare() } else { slot.spare_blocks() };
-            let spare @ [_, ..] = spare.inspect_err(|error| self.fail_cache(error))? else { break };
-            match decoder.read(from, spare).await {
-                Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {
-                    self.outcome = Outcome::Corrupt;
-                    return Err(error);
-                }
-                Err(error) => {
-                    self.slot = Some(slot);
-                    return Err(error);
-                }
-                Ok(count) => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
+        // The slot stays in the job, so that one that is cancelled can be asked for elsewhere.
+        while let Some(slot) = &mut self.slot {
+            let written = match if decoder.is_bare() { slot.spare() } else { slot.spare_blocks() } {
+                Ok([]) => break,
+                Ok(spare) => match decoder.read(from, spare).await {
+                    Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {
+                        (self.slot, self.outcome) = (None, Outcome::Corrupt);
+                        return Err(error);
+                    }
+                    count => slot.advance(count?),
+                },
+                Err(error) => Err(error),
+            };
+            if let Err(error) = written {
+                self.slot = None;
+                self.fail_cache(&error);
+                return Err(error);
             }
         }
-        self.commit(slot).await;
+        if let Some(slot) = self.slot.take() {
+            self.commit(slot).await;
+        }
         Ok(())
     }
 
@@ -151,6 +163,16 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
+        if let Some(watcher) = self.watcher.take() {
+            watcher(self.slot.take().map(|mut slot| {
+                slot.rewind();
+                let report = std::mem::replace(&mut self.report, Box::new(|_| {}));
+                let mut again = Self::new(self.source, self.id, self.chunk, slot, |_| {});
+                (again.report, again.arrived, again.is_second_try) =
+                    (report, self.arrived.clone(), self.is_second_try);
+                again
+            }));
+        }
         self.slot = None;
         let outcome = std::mem::replace(&mut self.outcome, Outcome::Failed);
         (self.report)(Report::Ended(outcome));

@@ -1,6 +1,7 @@
 //! Connections to other agents, and the chunks that cross them. Nothing here knows who should fetch what.
 //!
 //! A load sees only [`Transport`]: fetch this chunk into this slot. [`Tcp`] provides that, and serves its other end.
+//! On a node with several cards, `links` spreads the chunks over them.
 //! Everything else between agents begins with a [`Caller`], or shares one of its [`trunk`]s.
 
 pub mod allowance;
@@ -9,6 +10,7 @@ mod call;
 mod codings;
 pub mod debts;
 mod job;
+mod links;
 mod mismatches;
 pub mod protocol;
 mod serving;

@@ -36,11 +36,21 @@ struct Session {
     records: Option<Box<(Opener, Sealer)>>,
     has_long_stride: bool,
     picked_up: Instant,
+    /// Both ends have cards, and tell each other of them before anything else.
+    has_offers: bool,
 }
 
 impl Connection {
     pub(crate) fn plain(tcp: TcpStream) -> Self {
-        Self { tcp, session: Session { records: None, has_long_stride: false, picked_up: Instant::now() } }
+        Self {
+            tcp,
+            session: Session {
+                records: None,
+                has_long_stride: false,
+                picked_up: Instant::now(),
+                has_offers: false,
+            },
+        }
     }
 
     /// TLS ends here, so all that was sent under it must have been flushed and read.
@@ -54,6 +64,15 @@ impl Connection {
     pub(crate) fn picked_up_at(mut self, picked_up: Instant) -> Self {
         self.session.picked_up = picked_up;
         self
+    }
+
+    pub(crate) fn with_offers(mut self, has_offers: bool) -> Self {
+        self.session.has_offers = has_offers;
+        self
+    }
+
+    pub(crate) fn has_offers(&self) -> bool {
+        self.session.has_offers
     }
 
     /// For a call that we accepted, a time before the caller could send anything but its greeting.

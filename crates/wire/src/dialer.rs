@@ -1,11 +1,12 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::reserve::outside_reserve;
 use crate::route::Machine;
-use crate::{Connection, Security, WireError, handshake};
+use crate::{Cards, Connection, Pair, Security, WireError, handshake};
 
 /// Opens authenticated connections to other agents.
 #[derive(Clone)]
@@ -13,12 +14,21 @@ pub struct Dialer {
     security: Security,
     source: Option<IpAddr>,
     machine: Machine,
+    cards: Arc<Cards>,
 }
 
 impl Dialer {
     /// Connections leave from `source`, if it is given and can reach the peer.
     pub fn new(security: Security, source: Option<IpAddr>) -> Self {
-        Self { security, source, machine: Machine::here() }
+        Self { security, source, machine: Machine::here(), cards: Arc::default() }
+    }
+
+    pub fn with_cards(self, cards: Arc<Cards>) -> Self {
+        Self { cards, ..self }
+    }
+
+    pub fn cards(&self) -> &Arc<Cards> {
+        &self.cards
     }
 
     pub fn encrypts(&self) -> bool {
@@ -41,7 +51,31 @@ impl Dialer {
 
     /// The second half, which its agent must answer.
     pub async fn introduce(&self, tcp: TcpStream) -> Result<Connection, WireError> {
-        handshake::introduce(tcp, &self.security, self.machine).await
+        let peer = tcp.peer_addr()?;
+        self.introduce_to(tcp, peer).await
+    }
+
+    /// As [`Self::dial`], by one of the pairs that [`Cards::pairs`] gave.
+    pub async fn dial_by(&self, pair: Pair, peer: SocketAddr) -> Result<Connection, WireError> {
+        self.introduce_to(self.connect_by(pair).await?, peer).await
+    }
+
+    pub async fn connect_by(&self, pair: Pair) -> io::Result<TcpStream> {
+        let (card, socket) = (&self.cards.own()[pair.ours], outside_reserve(socket_for(pair.theirs.addr)?)?);
+        socket.bind_device(Some(card.name.as_bytes()))?;
+        socket.bind(SocketAddr::new(card.endpoint.addr.ip(), 0))?;
+        socket.connect(pair.theirs.addr).await
+    }
+
+    /// For a call that may have gone to one of `peer`'s cards. A stranger that answers there says nothing about `peer`.
+    pub async fn introduce_to(&self, tcp: TcpStream, peer: SocketAddr) -> Result<Connection, WireError> {
+        let has_cards = !self.cards.own().is_empty();
+        let is_detour = has_cards && tcp.peer_addr()? != peer;
+        let introduced = handshake::introduce(tcp, &self.security, self.machine, has_cards).await;
+        let mut connection =
+            introduced.map_err(|it| if is_detour { WireError::Io(it.into()) } else { it })?;
+        self.cards.ask(&mut connection, peer).await?;
+        Ok(connection)
     }
 }
 

@@ -27,6 +27,8 @@
 //!
 //! TLS is left out only if both agents trust the network, and the route, which is the connection's two addresses,
 //! shows that [the call was not passed on](crate::route). A dialer that trusts it begins TLS only when told to.
+//!
+//! If both greetings say so, [each tells of its cards](crate::cards) once it knows the other.
 
 use std::io;
 use std::sync::Arc;
@@ -42,6 +44,8 @@ use crate::tls::{Ends, Heard, channel_binding, shown_key};
 use crate::{Connection, Security, WireError, throwaway, version};
 
 const MAGIC: [u8; 6] = *b"CHAINL";
+/// In a greeting, beside its mode.
+const HAS_CARDS: u8 = 0x80;
 const NO_PROOF: [u8; 32] = [0; 32];
 
 /// The dialer's whole part.
@@ -49,9 +53,10 @@ pub(crate) async fn introduce(
     mut tcp: TcpStream,
     security: &Security,
     machine: Machine,
+    has_cards: bool,
 ) -> Result<Connection, WireError> {
     let credentials = security.current();
-    let (ours, keys) = (Greeting::new(Mode::of(&credentials))?, credentials.keys());
+    let (ours, keys) = (Greeting::new(Mode::of(&credentials), has_cards)?, credentials.keys());
     let opening = [ours.bytes(), Route::new(tcp.local_addr()?, tcp.peer_addr()?, machine).bytes()].concat();
     let halves = keys.map(|key| client_hello(&opening, &key).to_le_bytes());
     let hello = [&opening, halves.as_flattened()].concat();
@@ -69,11 +74,12 @@ pub(crate) async fn introduce(
         let answer = hear(&mut tcp, &[]).await?;
         let Some(tls) = answer.mode.tls(&credentials)? else {
             tcp.write_all(answer.key.prove("dialer", &[&answer.greetings]).as_bytes()).await?;
-            return Ok(Connection::plain(tcp));
+            return Ok(Connection::plain(tcp).with_offers(answer.has_offers));
         };
         (answer, tls.connect(tcp).await)
     };
-    let (Answer { key, greetings, key_proof, .. }, mut stream) = (answer, stream.map_err(blame_tls)?);
+    let (Answer { key, greetings, key_proof, has_offers, .. }, mut stream) =
+        (answer, stream.map_err(blame_tls)?);
     if ours.mode != Mode::Certificates {
         check(key_proof, key.prove("key", &[&greetings, shown_key(&stream)]))?;
     }
@@ -85,7 +91,7 @@ pub(crate) async fn introduce(
         let proof = read_array(&mut stream).await.map_err(blame_tls)?;
         check(proof, key.prove("listener", &[&greetings, &session]))?;
     }
-    Ok(Connection::encrypted(stream)?)
+    Ok(Connection::encrypted(stream)?.with_offers(has_offers))
 }
 
 /// What a dialer has heard from a listener that knows the secret.
@@ -95,6 +101,7 @@ struct Answer {
     greetings: Vec<u8>,
     /// For the throwaway key that the listener is about to show, if it is.
     key_proof: [u8; 32],
+    has_offers: bool,
 }
 
 impl Answer {
@@ -113,7 +120,13 @@ impl Answer {
         let key = keys.into_iter().find(|key| key.prove("answer", &[&greetings]) == proof);
         let key = key.ok_or(WireError::WrongSecret)?;
         let key_proof = if theirs.mode == Mode::Throwaway { read_array(tcp).await? } else { NO_PROOF };
-        Ok(Self { key, mode: theirs.mode, greetings, key_proof })
+        Ok(Self {
+            key,
+            mode: theirs.mode,
+            greetings,
+            key_proof,
+            has_offers: ours.has_cards && theirs.has_cards,
+        })
     }
 }
 
@@ -126,6 +139,7 @@ pub(crate) struct Caller {
     key: Key,
     mode: Mode,
     is_indirect: bool,
+    has_offers: bool,
     greetings: Vec<u8>,
     picked_up: Instant,
 }
@@ -142,6 +156,7 @@ impl Caller {
         security: &Security,
         machine: Machine,
         advertised: Option<Advertised>,
+        has_cards: bool,
     ) -> Result<Self, WireError> {
         let heard = async {
             let theirs = Greeting::receive(&mut tcp).await?;
@@ -152,10 +167,11 @@ impl Caller {
             return Err(error);
         }
         let credentials = security.current();
-        let mut ours = Greeting::new(Mode::of(&credentials))?;
+        let mut ours = Greeting::new(Mode::of(&credentials), false)?;
         let mut is_indirect = false;
         let verdict = heard.and_then(|(theirs, route, proof)| {
             ours.agree_with(&theirs)?;
+            ours.has_cards = has_cards && theirs.has_cards;
             let opening = [theirs.bytes(), route.bytes()].concat();
             // Whole numbers compare in constant time.
             let halves = proof.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
@@ -204,6 +220,7 @@ impl Caller {
             key,
             mode: ours.mode,
             is_indirect,
+            has_offers: ours.has_cards,
             greetings,
             picked_up,
         })
@@ -221,13 +238,13 @@ impl Caller {
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { socket, credentials, key, mode, greetings, picked_up, .. } = self;
+        let Self { socket, credentials, key, mode, greetings, picked_up, has_offers, .. } = self;
         let stream = match (socket, mode.tls(&credentials)?) {
             (Socket::InTls(heard), _) => heard.finish().await,
             (Socket::Bare(tcp), Some(tls)) => tls.accept(tcp).await,
             (Socket::Bare(mut tcp), None) => {
                 check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
-                return Ok(Connection::plain(tcp).picked_up_at(picked_up));
+                return Ok(Connection::plain(tcp).picked_up_at(picked_up).with_offers(has_offers));
             }
         };
         let mut stream = stream.map_err(blame_tls)?;
@@ -237,7 +254,7 @@ impl Caller {
             stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
             stream.flush().await?;
         }
-        Ok(Connection::encrypted(stream)?.picked_up_at(picked_up))
+        Ok(Connection::encrypted(stream)?.picked_up_at(picked_up).with_offers(has_offers))
     }
 }
 
@@ -272,21 +289,28 @@ impl Mode {
 /// On the wire it follows the magic.
 struct Greeting {
     mode: Mode,
+    has_cards: bool,
     nonce: [u8; 16],
 }
 
 impl Greeting {
     const BYTES: usize = MAGIC.len() + 2 + 1 + 16;
 
-    fn new(mode: Mode) -> io::Result<Self> {
+    fn new(mode: Mode, has_cards: bool) -> io::Result<Self> {
         let mut nonce = [0; 16];
         // The kernel never cuts short a request of up to 256 bytes.
         getrandom(&mut nonce, GetRandomFlags::empty())?;
-        Ok(Self { mode, nonce })
+        Ok(Self { mode, has_cards, nonce })
     }
 
     fn bytes(&self) -> Vec<u8> {
-        [&MAGIC[..], &version::ENCODED, &[self.mode as u8], &self.nonce].concat()
+        [
+            &MAGIC[..],
+            &version::ENCODED,
+            &[self.mode as u8 | (HAS_CARDS * u8::from(self.has_cards))],
+            &self.nonce,
+        ]
+        .concat()
     }
 
     async fn receive(tcp: &mut TcpStream) -> Result<Self, WireError> {
@@ -296,7 +320,8 @@ impl Greeting {
         }
         version::check([high, low])?;
         let [mode, nonce @ ..] = read_array::<17>(tcp).await?;
-        Ok(Self { mode: *Mode::ALL.get(usize::from(mode)).ok_or(WireError::NotAnAgent)?, nonce })
+        let (mode, has_cards) = (Mode::ALL.get(usize::from(mode & !HAS_CARDS)), mode & HAS_CARDS != 0);
+        Ok(Self { mode: *mode.ok_or(WireError::NotAnAgent)?, has_cards, nonce })
     }
 
     fn agree_with(&self, theirs: &Self) -> Result<(), WireError> {
@@ -353,11 +378,12 @@ mod tests {
         let (front, door) =
             (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
         let advertised = Advertised { addr: front.local_addr()?, trusts_proxy: false };
-        let dial =
-            async { introduce(TcpStream::connect(advertised.addr).await?, &dialer, Machine::here()).await };
+        let dial = async {
+            introduce(TcpStream::connect(advertised.addr).await?, &dialer, Machine::here(), false).await
+        };
         let admit = async {
             let tcp = door.accept().await?.0;
-            Caller::answer(tcp, &secret(), Machine::here(), Some(advertised)).await?.admit().await
+            Caller::answer(tcp, &secret(), Machine::here(), Some(advertised), false).await?.admit().await
         };
         let carry = async {
             let (mut near, mut far) =

@@ -3,6 +3,7 @@
 //! A [`Connection`] exists only once both ends have shown that they speak the same protocol and belong to
 //! the same cluster. Nothing here outlives the process. `docs/concepts/security.md` has the threat model.
 
+mod cards;
 mod connection;
 mod crowd;
 mod dialer;
@@ -22,6 +23,7 @@ mod tls;
 mod tls_feed;
 mod version;
 
+pub use cards::{Card, Cards, Endpoint, MAX_CARDS, Pair};
 pub use connection::{Connection, Detached, Unsealed};
 pub use crowd::Crowd;
 pub use dialer::Dialer;

@@ -12,8 +12,11 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use rustix::net::sockopt::{set_socket_reuseport, set_tcp_congestion, tcp_congestion};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -23,7 +26,7 @@ use crate::dialer::socket_for;
 use crate::handshake::Caller;
 use crate::reserve::check_room;
 use crate::route::Machine;
-use crate::{Advertised, Connection, Crowd, Security, WireError};
+use crate::{Advertised, Card, Cards, Connection, Crowd, Security, WireError};
 
 /// A whole fleet may dial one planner at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -42,7 +45,9 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 
 /// A listening socket that yields only authenticated peers.
 pub struct Listener {
-    socket: TcpListener,
+    /// The first is the node's own, and the rest are its cards'.
+    sockets: Vec<TcpListener>,
+    cards: Arc<Cards>,
     local_addr: SocketAddr,
     security: Security,
     machine: Machine,
@@ -81,7 +86,8 @@ impl Listener {
         let capacity = (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize;
         Ok(Self {
             local_addr: socket.local_addr()?,
-            socket,
+            sockets: vec![socket],
+            cards: Arc::default(),
             security,
             machine: Machine::here(),
             advertised: None,
@@ -106,13 +112,41 @@ impl Listener {
         self.advertised = Some(advertised);
     }
 
+    /// Takes the calls that come by that card, at its address. Those to the node's `own` address are left as they are.
+    pub fn listen_on(&mut self, card: &Card, own: SocketAddr) -> io::Result<()> {
+        let (addr, is_everywhere) = (card.endpoint.addr, self.local_addr.ip().is_unspecified());
+        if addr == self.local_addr || is_everywhere && addr == own {
+            return Ok(());
+        }
+        // Ours got its port before it allowed this, so a second agent is still refused.
+        set_socket_reuseport(self.tcp(), is_everywhere)?;
+        let socket = socket_for(addr)?;
+        socket.set_reuseaddr(true)?;
+        socket.set_reuseport(is_everywhere)?;
+        socket.bind_device(Some(card.name.as_bytes()))?;
+        socket.bind(addr)?;
+        self.sockets.push(socket.listen(BACKLOG)?);
+        Ok(())
+    }
+
+    /// It must be [listening on](Self::listen_on) each.
+    pub fn offer(&mut self, cards: Arc<Cards>) {
+        self.cards = cards;
+    }
+
+    /// Gives the cards' sockets that of [the node's own](Self::tcp).
+    pub fn share_congestion_control(&self) {
+        let name = tcp_congestion(self.tcp()).unwrap_or_default();
+        self.sockets[1..].iter().for_each(|socket| _ = set_tcp_congestion(socket, &name));
+    }
+
     pub fn local_addr(&self) -> SocketAddr {
         self.local_addr
     }
 
     /// For socket options, which accepted connections inherit.
     pub fn tcp(&self) -> &TcpListener {
-        &self.socket
+        &self.sockets[0]
     }
 
     /// Cancel-safe. Dialers get through only while this is being awaited.
@@ -136,7 +170,7 @@ impl Listener {
                     }
                 }
                 () = sleep_until(closed_until.unwrap_or_else(Instant::now)), if closed_until.is_some() => {}
-                incoming = next_call(&self.socket), if closed_until.is_none() => self.receive(incoming).await,
+                incoming = next_call(&self.sockets, self.accepted), if closed_until.is_none() => self.receive(incoming).await,
             }
         }
     }
@@ -177,11 +211,17 @@ impl Listener {
     }
 
     fn greet(&mut self, tcp: TcpStream, peer: SocketAddr) {
-        let (security, machine, advertised) = (self.security.clone(), self.machine, self.advertised);
+        let (security, machine, cards) = (self.security.clone(), self.machine, self.cards.clone());
+        // A card's address is advertised too.
+        let card =
+            cards.own().first().and_then(|_| cards.at(tcp.local_addr().ok()?)).map(|it| it.endpoint.addr);
+        let own =
+            self.advertised.filter(|it| card.is_none_or(|card| card == it.addr || self.local_addr == card));
+        let advertised = own.or(card.map(|addr| Advertised { addr, trusts_proxy: false }));
         let task = self.strangers.spawn(step(peer, async move {
-            let caller = Caller::answer(tcp, &security, machine, advertised).await?;
+            let caller = Caller::answer(tcp, &security, machine, advertised, !cards.own().is_empty()).await?;
             match caller.is_vouched_for {
-                false => Box::pin(caller.admit()).await.map(Progress::Admitted),
+                false => Box::pin(admit(caller, cards)).await.map(Progress::Admitted),
                 true => Ok(Progress::Greeted(caller)),
             }
         }));
@@ -207,7 +247,7 @@ impl Listener {
                 }
                 self.heard.truncate(self.capacity);
                 self.heard.push_front(caller.greeting().to_vec());
-                let task = self.callers.spawn(step(peer, caller.admit()));
+                let task = self.callers.spawn(step(peer, admit(caller, self.cards.clone())));
                 let displaced = self.caller_crowd.add(peer.ip(), task);
                 self.report_displaced(displaced);
             }
@@ -234,13 +274,20 @@ impl Listener {
     }
 }
 
-/// Calls for which there is no room wait in the kernel's backlog.
-async fn next_call(socket: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+/// Calls for which there is no room wait in the kernel's backlog. The sockets take turns at being asked first.
+async fn next_call(sockets: &[TcpListener], turn: usize) -> io::Result<(TcpStream, SocketAddr)> {
     poll_fn(|context| {
-        check_room(socket)?;
-        socket.poll_accept(context)
+        check_room(&sockets[0])?;
+        let in_turn = sockets.iter().cycle().skip(turn % sockets.len()).take(sockets.len());
+        in_turn.map(|socket| socket.poll_accept(context)).find(Poll::is_ready).unwrap_or(Poll::Pending)
     })
     .await
+}
+
+async fn admit(caller: Caller, cards: Arc<Cards>) -> Result<Connection, WireError> {
+    let mut connection = caller.admit().await?;
+    cards.answer(&mut connection).await?;
+    Ok(connection)
 }
 
 async fn step<T>(peer: SocketAddr, work: impl Future<Output = Result<T, WireError>>) -> Step<T> {

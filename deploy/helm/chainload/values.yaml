@@ -82,6 +82,10 @@ volumes:
   readPods: false
   kubeletDir: /var/lib/kubelet
 
+# The network cards to spread chunks over, such as [eth1, eth2]. Four carry nearly four times as much as one. It is empty since only
+# you know which networks are meant for models. Set it if nodes have several cards that are not bonded (journal/several-links.md).
+interfaces: []
+
 ports:
   peers: 7400
   metrics: 7401

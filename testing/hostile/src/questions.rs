@@ -50,6 +50,7 @@ impl Rig {
             labels: Default::default(),
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
+            interfaces: Vec::new(),
             trust_proxy: false,
             metrics_listen: None,
             security: security.clone(),

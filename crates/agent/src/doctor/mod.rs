@@ -4,6 +4,7 @@
 mod cpu;
 mod estimate;
 mod fleet;
+mod links;
 mod machine;
 mod memory;
 mod probe;
@@ -66,7 +67,9 @@ impl Doctor {
         let cpu = apart(move || Capacity::measure(cpu_limit, is_encrypted)).await;
 
         let mut findings = Vec::new();
-        let link = link_speed.or(machine.as_ref().and_then(|machine| machine.link_speed));
+        let link = link_speed
+            .or(links::speed(self.dialer.cards()))
+            .or(machine.as_ref().and_then(|machine| machine.link_speed));
         let used = self.cache.manage().usage();
         match &machine {
             Some(machine) => findings.extend(machine::judge(machine, &used)),
@@ -74,6 +77,7 @@ impl Doctor {
         }
         findings.extend(cpu.map(|cpu| cpu.judge(link)));
         findings.push(machine::judge_link(link, self.config.relay.max_send_rate));
+        findings.extend(links::examine(&self.config.interfaces, self.dialer.cards(), addr));
         let disk = disk.unwrap_or_else(|| Some(Err(std::io::Error::other("it hangs"))));
         let disk = match (disk, self.cache.manage().disk_trouble()) {
             (Some(Ok(_)), Some(cause)) => {

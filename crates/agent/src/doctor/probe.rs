@@ -150,9 +150,7 @@ fn limits(root: &Path, groups: &str) -> (Option<u64>, Option<f64>) {
 }
 
 fn link_speed(addr: IpAddr) -> Option<u64> {
-    let interface = if_addrs::get_if_addrs().ok()?.into_iter().find(|interface| interface.ip() == addr)?;
-    let megabits: u64 = text(format!("/sys/class/net/{}/speed", interface.name))?.parse().ok()?;
-    Some(megabits * 125_000).filter(|&speed| speed > 0)
+    crate::interfaces::speed(&crate::interfaces::all().iter().find(|interface| interface.ip() == addr)?.name)
 }
 
 fn text(path: impl AsRef<Path>) -> Option<String> {

@@ -50,6 +50,11 @@ pub struct Args {
     /// Where peers reach this agent [default: --listen, or for 0.0.0.0 what the node's name resolves to]
     #[arg(long, env = "CHAINLOAD_ADVERTISE", value_name = "IP:PORT")]
     advertise: Option<SocketAddr>,
+    // Four cards carry nearly four times as much as one. Off, since only the operator knows which networks are meant for
+    // models. Turn it on where a node has several cards that are not bonded. See journal/several-links.md.
+    /// The network cards to spread chunks over, such as eth1,eth2. Peers must name theirs too [default: the route to each peer]
+    #[arg(long, env = "CHAINLOAD_INTERFACES", value_name = "NAMES", value_delimiter = ',')]
+    interfaces: Vec<String>,
     // Through a proxy, saves a handshake a round trip, and a hop takes 0.3 to 0.7 CPU-s a GB instead of 1.0.
     // Off, since a handshake can then be passed on. Turn it on only if nobody else can stand in for the proxy, and
     // cores are short. See journal/encrypting-by-default.md.
@@ -290,6 +295,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         labels: args.labels.unwrap_or_default(),
         listen: args.listen,
         advertise: args.advertise,
+        interfaces: args.interfaces.into_iter().filter(|name| !name.is_empty()).collect(),
         trust_proxy: args.trust_proxy,
         metrics_listen: monitoring.metrics_listen,
         security: access.security(args.listen, &registry)?,

@@ -12,11 +12,11 @@ use chainload_model::Digest;
 use chainload_traffic::{Count, NodeTraffic};
 
 pub use self::pipe::Pipe;
-use crate::{call::Caller, codings::Codings, serving::Serving, transport::Transport};
+use crate::{call::Caller, codings::Codings, links::Spread, serving::Serving, transport::Transport};
 
 /// What all of an agent's chunk streams share.
 pub struct Tcp {
-    caller: Arc<Caller>,
+    pub(crate) caller: Arc<Caller>,
     cache: Cache,
     traffic: Arc<NodeTraffic>,
     pub codings: Arc<Codings>,
@@ -44,6 +44,9 @@ impl Tcp {
 
     /// It connects with its first fetch.
     pub fn open(self: &Arc<Self>, peer: SocketAddr, version: Digest) -> Box<dyn Transport> {
-        Box::new(Pipe::new(peer, version, self.clone()))
+        match self.caller.dialer.cards().own() {
+            [] => Box::new(Pipe::new(peer, version, self.clone())),
+            _ => Box::new(Spread::new(peer, version, self.clone())),
+        }
     }
 }

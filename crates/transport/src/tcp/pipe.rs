@@ -17,6 +17,7 @@ use chainload_hop::{
 };
 use chainload_model::Digest;
 use chainload_traffic::Count;
+use chainload_wire::Pair;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
@@ -25,6 +26,7 @@ use tokio::{
 
 use crate::{
     job::Job,
+    links::numa,
     protocol::{Hello, RECEIPT, Request},
     tcp::Tcp,
     transport::Transport,
@@ -40,6 +42,8 @@ const IDLE: Duration = Duration::from_secs(5);
 pub struct Pipe {
     peer: SocketAddr,
     version: Digest,
+    /// The cards that it keeps to, if it is one of several links.
+    pair: Option<Pair>,
     streams: Vec<Stream>,
     tcp: Arc<Tcp>,
 }
@@ -64,7 +68,8 @@ impl Transport for Pipe {
 
     fn fetch(&mut self, job: Job, is_contested: bool) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
-        let is_bulk = self.streams.iter().any(|stream| stream.is_bulk)
+        let is_bulk = self.pair.is_some()
+            || self.streams.iter().any(|stream| stream.is_bulk)
             || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES;
         let chosen = if is_bulk { self.choose_bulk() } else { choose_light(&self.streams, is_contested) };
         let place = chosen.unwrap_or_else(|| {
@@ -78,7 +83,11 @@ impl Transport for Pipe {
 
 impl Pipe {
     pub fn new(peer: SocketAddr, version: Digest, tcp: Arc<Tcp>) -> Self {
-        Self { peer, version, streams: Vec::new(), tcp }
+        Self { peer, version, pair: None, streams: Vec::new(), tcp }
+    }
+
+    pub(crate) fn by(self, pair: Option<Pair>) -> Self {
+        Self { pair, ..self }
     }
 
     /// One that has a bulk stream from the start.
@@ -91,7 +100,8 @@ impl Pipe {
     fn choose_bulk(&self) -> Option<usize> {
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk);
-        streams::choose(bulk.map(|(place, stream)| (place, &*stream.queue)), threads::cores())
+        let links = self.pair.map_or(1, |_| self.tcp.caller.dialer.cards().own().len());
+        streams::choose(bulk.map(|(place, stream)| (place, &*stream.queue)), threads::cores().div_ceil(links))
     }
 
     fn open(&self, is_bulk: bool) -> Stream {
@@ -99,7 +109,7 @@ impl Pipe {
         let (jobs, taken) = mpsc::unbounded_channel();
         let (_open, aborted) = oneshot::channel();
         let queue = Arc::<Queue>::default();
-        let (peer, version, queued) = (self.peer, self.version, queue.clone());
+        let (peer, pair, version, queued) = (self.peer, self.pair, self.version, queue.clone());
         let taken = (taken, jobs.downgrade());
         // Without room its fetches fail, as they do when a call does.
         let Ok(room) = tcp.caller.room_for_stream(if is_bulk { BULK_DESCRIPTORS } else { 1 }) else {
@@ -107,8 +117,9 @@ impl Pipe {
         };
         let run = move || async move {
             let _room = room;
+            pair.inspect(|pair| numa::move_beside(&tcp.caller.dialer.cards().own()[pair.ours]));
             tokio::select! {
-                Err(error) = stream(peer, (version, is_bulk), taken, &queued, &tcp) => tracing::debug!(%peer, "stream ended: {error}"),
+                Err(error) = stream((peer, pair), (version, is_bulk), taken, &queued, &tcp) => tracing::debug!(%peer, "stream ended: {error}"),
                 _ = aborted => {}
             }
         };
@@ -128,14 +139,17 @@ fn choose_light(streams: &[Stream], is_contested: bool) -> Option<usize> {
 }
 
 async fn stream(
-    peer: SocketAddr,
+    (peer, pair): (SocketAddr, Option<Pair>),
     (version, is_bulk): (Digest, bool),
     (mut jobs, again): (mpsc::UnboundedReceiver<Job>, mpsc::WeakUnboundedSender<Job>),
     queue: &Queue,
     tcp: &Tcp,
 ) -> io::Result<()> {
-    let mut connection =
-        tcp.caller.call(peer, &Hello::Chunks { version, by: tcp.caller.me, is_bulk }).await?;
+    let hello = Hello::Chunks { version, by: tcp.caller.me, is_bulk };
+    let mut connection = match pair {
+        Some(pair) => tcp.caller.call_by(pair, peer, &hello).await?,
+        None => tcp.caller.call(peer, &hello).await?,
+    };
     if is_bulk {
         congestion::recover_quickly(&connection);
         connection.lengthen_stride();

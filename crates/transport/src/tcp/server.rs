@@ -1,7 +1,11 @@
 //! Serving chunks. They go straight from the cache, which holds only verified ones; the state
 //! machines are not involved.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use chainload_cache::Extent;
 use chainload_hop::{Answered, Content, congestion, threads};
@@ -11,6 +15,7 @@ use chainload_wire::{Connection, Listener, reserve::check_room};
 
 use crate::{
     allowance::{MAX_DISK_BYTES, Share, Use},
+    links::numa,
     protocol::{Request, unless_abandoned},
     serving::Payer,
     tcp::{Tcp, requests::Requests},
@@ -23,6 +28,7 @@ impl Tcp {
     /// Due before its first connection.
     pub fn tune(listener: &Listener) {
         congestion::avoid_bbr(listener);
+        listener.share_congestion_control();
     }
 
     /// Answers a [`Hello::Chunks`](crate::protocol::Hello::Chunks), and holds `open` until the stream ends.
@@ -61,6 +67,8 @@ async fn serve_chunks<F: Future<Output = bool>>(
     tcp: &Tcp,
 ) -> io::Result<()> {
     let (mut requests, is_parcel) = (Requests::default(), is_bulk && connection.is_encrypted());
+    let card = tcp.caller.dialer.cards().at(connection.tcp().local_addr()?);
+    card.filter(|_| payer.is_none()).inspect(|card| numa::move_beside(card));
     let (mut last, mut pacer, mut has_warned) = (None, Pacer::default(), false);
     loop {
         unless_abandoned(async {
@@ -93,6 +101,7 @@ async fn serve_chunks<F: Future<Output = bool>>(
                     tcp.cache.report_mismatch(version, request.chunk);
                 }
             })?;
+            card.inspect(|card| _ = card.sent_bytes.fetch_add(len.into(), Relaxed));
             if !matches!(answered, Answered::Afresh) {
                 tcp.traffic.counters.add(Count::ForwardedBytes, len.into());
             }

@@ -112,6 +112,9 @@ spec:
             # On the host's disk even if that tier is off, so that peers are remembered through a reboot.
             - --state-dir=/var/cache/chainload/state
             - --log-format=json
+            {{- with .Values.interfaces }}
+            - {{ printf "--interfaces=%s" (join "," .) | quote }}
+            {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}

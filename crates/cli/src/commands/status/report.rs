@@ -26,7 +26,7 @@ pub fn render(fleet: &FleetStatus, targets: &Targets) -> String {
     let report = Report { fleet, names: members.map(|member| (member.addr, &*member.node)).collect() };
     let mut sections = vec![report.headline(), report.versions(), report.domains()];
     if fleet.nodes.len() <= MAX_NODES_LISTED || *targets != Targets::default() {
-        sections.push(report.nodes());
+        sections.extend([report.nodes(), report.cards()]);
     }
     sections.extend([report.servers(), report.builds(), report.rollouts(), report.trouble()]);
     sections.retain(|section| !section.is_empty());
@@ -137,6 +137,19 @@ impl Report<'_> {
         section("NODE\tTIERS USED\tLOADING\tDONE\tRATE\tFED BY", rows, usize::MAX)
     }
 
+    fn cards(&self) -> String {
+        let cards =
+            self.fleet.nodes.iter().flat_map(|node| node.links.iter().map(|it| (&node.member.node, it)));
+        let rows = cards.map(|(node, card)| {
+            let addr = card.addr.map_or("-".into(), |addr| addr.ip().to_string());
+            let numa = card.numa_node.map_or("-".into(), |it| it.to_string());
+            let [received, sent] = [card.received_bytes, card.sent_bytes].map(size_or_dash);
+            let state = if card.is_up { "up" } else { "down" };
+            format!("{node}\t{}\t{addr}\t{numa}\t{state}\t{received}\t{sent}\t{}", card.name, card.losses)
+        });
+        section("NODE\tLINK\tADDRESS\tNUMA\tSTATE\tRECEIVED\tSENT\tGIVEN UP", rows, usize::MAX)
+    }
+
     fn link(&self, load: &LoadStatus) -> String {
         let feeding = load
             .upstreams
@@ -221,6 +234,9 @@ impl Report<'_> {
             }
         }
         for node in &self.fleet.nodes {
+            for card in node.links.iter().filter(|card| !card.is_up) {
+                add(2, format!("link {} is down", card.name), node.member.node.clone());
+            }
             node.advice.iter().for_each(|advice| add(5, advice.clone(), node.member.node.clone()));
             for rollout in &self.fleet.rollouts {
                 if let Some(Staging::Failed(refusal)) = node.staging(rollout) {

@@ -75,6 +75,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             staging: vec![("id".into(), staging)],
             storage_trouble: None,
             refusals: Vec::new(),
+            links: Vec::new(),
             advice: None,
             placing: None,
             cannot_vouch: None,

@@ -1,0 +1,155 @@
+//! The machine's network interfaces: which address peers are told, and the cards that `--interfaces` names.
+
+use std::{
+    fs,
+    net::{IpAddr, SocketAddr},
+    path::Path,
+    sync::atomic::Ordering::Relaxed,
+};
+
+use anyhow::ensure;
+use chainload_client::status::LinkStatus;
+use chainload_wire::{Card, Cards, Endpoint, Listener, MAX_CARDS};
+use if_addrs::{IfAddr, Interface};
+use tracing::warn;
+
+/// How the interfaces of containers and virtual machines begin. Every host has the same addresses there.
+const HOST_ONLY: [&str; 11] = [
+    "docker",
+    "br-",
+    "virbr",
+    "cni",
+    "podman",
+    "lxcbr",
+    "lxdbr",
+    "incusbr",
+    "cilium_",
+    "kube-",
+    "nodelocaldns",
+];
+
+pub fn all() -> Vec<Interface> {
+    if_addrs::get_if_addrs().unwrap_or_default()
+}
+
+/// Whether other machines can be expected to reach it.
+pub fn leads_out(interface: &Interface) -> bool {
+    !interface.is_loopback()
+        && !interface.is_link_local()
+        && !HOST_ONLY.iter().any(|start| interface.name.starts_with(start))
+}
+
+/// Which of a name's addresses to advertise, and why peers may not reach it. One that is not ours may be a NAT's.
+pub fn choose(named: &[IpAddr], interfaces: &[(IpAddr, bool)]) -> Option<(IpAddr, Option<&'static str>)> {
+    let mut likely = named.iter().filter(|&&ip| !interfaces.contains(&(ip, false)));
+    Some(match likely.next() {
+        Some(&ip) => (ip, likely.any(|&it| it != ip).then_some("this node's name has other addresses too")),
+        None => (*named.first()?, Some("it belongs to an interface that leads only to this machine")),
+    })
+}
+
+/// Listens on the named cards. One that is missing or has no address is left out, since it may have died.
+pub fn open(names: &[String], listener: &mut Listener, node: SocketAddr) -> anyhow::Result<Cards> {
+    let (all, mut cards) = (all(), Vec::<Card>::new());
+    ensure!(names.len() <= MAX_CARDS, "--interfaces takes at most {MAX_CARDS} names");
+    ensure!(
+        names.is_empty() || !listener.local_addr().ip().is_loopback(),
+        "--interfaces needs a --listen that other machines can reach"
+    );
+    let exists = |name: &String| nix::net::if_::if_nametoindex(name.as_str()).is_ok();
+    ensure!(
+        names.is_empty() || names.iter().any(exists),
+        "this machine has none of the --interfaces ({})",
+        names.join(", ")
+    );
+    for name in names {
+        let usable =
+            |it: &&Interface| it.name == *name && it.ip().is_ipv4() == node.is_ipv4() && !it.is_link_local();
+        let Some(interface) = all.iter().filter(usable).min_by_key(|it| it.ip() != node.ip()) else {
+            warn!(%name, "one of the --interfaces is missing or has no address, and is left out until a restart");
+            continue;
+        };
+        let addr = SocketAddr::new(interface.ip(), listener.local_addr().port());
+        let prefix = match &interface.addr {
+            IfAddr::V4(it) => it.prefixlen,
+            IfAddr::V6(it) => it.prefixlen,
+        };
+        let card = Card::new(name.clone(), Endpoint { addr, numa_node: numa_node(name) }, prefix);
+        if cards.iter().all(|it| it.name != *name) {
+            match listener.listen_on(&card, node) {
+                Ok(()) => cards.push(card),
+                Err(error) => {
+                    warn!(%name, %error, "cannot listen on one of the --interfaces, so it is left out")
+                }
+            }
+        }
+    }
+    let cards = Cards::new(node, cards);
+    if let Some((found, advice)) = crosstalk(&cards) {
+        warn!("{found}; {advice}");
+    }
+    Ok(cards)
+}
+
+/// On a shared subnet, Linux by default answers for any card's address on all of them, and may drop what comes by the second.
+pub fn crosstalk(cards: &Cards) -> Option<(String, &'static str)> {
+    let setting = |card: &Card, key: &str| {
+        ["all", &card.name]
+            .map(|it| number(format!("/proc/sys/net/ipv4/conf/{it}/{key}")))
+            .into_iter()
+            .max()?
+    };
+    let is_shared = |card: &Card| {
+        cards.own().iter().filter(|it| card.shares_subnet_with(it.endpoint.addr.ip())).count() > 1
+    };
+    let card = cards.own().iter().filter(|it| it.endpoint.addr.is_ipv4() && is_shared(it)).find(|card| {
+        [setting(card, "arp_ignore"), setting(card, "arp_filter")] == [Some(0); 2]
+            || setting(card, "rp_filter") == Some(1)
+    })?;
+    Some((
+        format!("{} shares its subnet with another card, and may not get its own packets", card.name),
+        "set net.ipv4.conf.all.arp_ignore=1, arp_announce=2 and rp_filter=2",
+    ))
+}
+
+pub fn status(names: &[String], cards: &Cards) -> Vec<LinkStatus> {
+    let all = if names.is_empty() { Vec::new() } else { all() };
+    let describe = |name: &String| {
+        let mut status = LinkStatus { name: name.clone(), ..LinkStatus::default() };
+        if let Some(card) = cards.own().iter().find(|card| card.name == *name) {
+            let Endpoint { addr, numa_node } = card.endpoint;
+            (status.addr, status.numa_node) = (Some(addr), numa_node);
+            status.is_up = all.iter().any(|it| it.ip() == addr.ip() && it.is_oper_up());
+            [status.received_bytes, status.sent_bytes, status.losses] =
+                [&card.received_bytes, &card.sent_bytes, &card.losses].map(|count| count.load(Relaxed));
+        }
+        status
+    };
+    names.iter().map(describe).collect()
+}
+
+/// In bytes a second.
+pub fn speed(name: &str) -> Option<u64> {
+    number(format!("/sys/class/net/{name}/speed")).map(|megabits| megabits * 125_000).filter(|&it| it > 0)
+}
+
+/// A virtual card has that of the device that it hangs from.
+fn numa_node(name: &str) -> Option<u16> {
+    let online = fs::read_to_string("/sys/devices/system/node/online").ok()?;
+    let device =
+        fs::canonicalize(format!("/sys/class/net/{name}")).ok().filter(|_| online.contains(['-', ',']))?;
+    device.ancestors().find_map(|it| number(it.join("numa_node")))?.try_into().ok()
+}
+
+fn number(path: impl AsRef<Path>) -> Option<u64> {
+    fs::read_to_string(path).ok()?.trim().parse().ok()
+}
+
+#[test]
+fn a_container_bridge_is_advertised_only_for_want_of_another_address_and_never_in_silence() {
+    let [bridge, card, other] = [1, 2, 3].map(|it| IpAddr::from([192, 0, 2, it]));
+    let choose =
+        |named| choose(named, &[(bridge, false), (card, true)]).map(|(ip, doubt)| (ip, doubt.is_some()));
+    let named = [&[bridge, card, card][..], &[bridge], &[other, card], &[]];
+    assert_eq!(named.map(choose), [Some((card, false)), Some((bridge, true)), Some((other, true)), None]);
+}

@@ -1,0 +1,217 @@
+//! Fetching from one peer over several links, each a pair of cards with a [`Pipe`] of its own.
+//!
+//! `pairing` finds the links, and `pace` shares the chunks among them. A link that fails or is stuck is closed, its chunks are
+//! asked for on the others, and it is tried again. While there is none, chunks come from the peer's own address.
+
+pub mod numa;
+mod pace;
+mod pairing;
+
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use chainload_model::Digest;
+use chainload_wire::Pair;
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, MissedTickBehavior, interval, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{pace::Pace, pairing::Pairing};
+use crate::{Job, Pipe, Tcp, Transport};
+
+const TICK: Duration = Duration::from_millis(25);
+const IDLE: Duration = Duration::from_secs(5);
+/// After this, TCP would wait ever longer to try again.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Less, as of a small adapter, is not worth a handshake and a thread for each link.
+const WORTH_BYTES: u64 = 8 << 20;
+
+/// Dropping it aborts its fetches.
+pub struct Spread {
+    source: (SocketAddr, Digest, Arc<Tcp>),
+    task: Option<(mpsc::UnboundedSender<Input>, AbortOnDropHandle<()>)>,
+}
+
+enum Input {
+    Fetch(Job, bool),
+    /// The link of this number is done with a chunk of this length.
+    Ended(u64, u32),
+    /// It has given the job back, which a link had failed before, or not.
+    Returned(u64, Job, bool),
+}
+
+struct Links {
+    source: (SocketAddr, Digest, Arc<Tcp>),
+    inputs: mpsc::UnboundedSender<Input>,
+    links: Vec<Link>,
+    pairing: Pairing,
+    opened: u64,
+    asked_bytes: u64,
+    is_contested: bool,
+}
+
+struct Link {
+    number: u64,
+    /// `None` for the way to the peer's own address.
+    pair: Option<Pair>,
+    pipe: Pipe,
+    pace: Pace,
+}
+
+impl Spread {
+    pub fn new(peer: SocketAddr, version: Digest, tcp: Arc<Tcp>) -> Self {
+        Self { source: (peer, version, tcp), task: None }
+    }
+}
+
+impl Transport for Spread {
+    fn fetch(&mut self, job: Job, is_contested: bool) {
+        self.task.take_if(|(inputs, _)| inputs.is_closed());
+        let (inputs, _) = self.task.get_or_insert_with(|| {
+            let (inputs, taken) = mpsc::unbounded_channel();
+            let (source, (links, pairing, opened, asked_bytes)) = (self.source.clone(), Default::default());
+            let links =
+                Links { source, inputs: inputs.clone(), links, pairing, opened, asked_bytes, is_contested };
+            (inputs, AbortOnDropHandle::new(tokio::spawn(links.run(taken))))
+        });
+        _ = inputs.send(Input::Fetch(job, is_contested));
+    }
+
+    fn is_closed(&self) -> bool {
+        self.task.as_ref().is_none_or(|(inputs, _)| inputs.is_closed())
+    }
+}
+
+impl Links {
+    async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let (began, mut ticks, mut probes) = (Instant::now(), interval(TICK), JoinSet::new());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut last_input, mut next_search) = (began, began);
+        loop {
+            let is_busy = self.links.iter().any(|link| !link.pace.is_idle());
+            tokio::select! {
+                biased;
+                Some(input) = inputs.recv() => {
+                    last_input = Instant::now();
+                    self.handle(input, began.elapsed());
+                }
+                Some(Ok((pair, is_reached))) = probes.join_next() => match is_reached {
+                    true => self.open(Some(pair)),
+                    false => self.pairing.handle_unreachable(pair, began.elapsed()),
+                },
+                _ = ticks.tick(), if is_busy => self.close_stuck(began.elapsed()),
+                () = tokio::time::sleep_until(last_input + IDLE), if !is_busy => return,
+            }
+            if self.asked_bytes >= WORTH_BYTES && next_search <= Instant::now() {
+                next_search = Instant::now() + TICK;
+                let (peer, _, tcp) = &self.source;
+                for pair in self.pairing.poll(tcp.caller.dialer.cards().pairs(*peer), began.elapsed()) {
+                    probes.spawn(probe(tcp.clone(), *peer, pair));
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input, now: Duration) {
+        let place = |number| self.links.iter().position(|link| link.number == number);
+        match input {
+            Input::Fetch(job, is_contested) => {
+                self.asked_bytes += u64::from(job.chunk.len);
+                self.is_contested = is_contested;
+                self.ask(job, false, now);
+            }
+            Input::Ended(number, len) => {
+                let Some(place) = place(number) else { return };
+                let Link { pace, pair, .. } = &mut self.links[place];
+                pace.handle_delivered(len, now);
+                if let Some(pair) = pair {
+                    self.source.2.caller.dialer.cards().own()[pair.ours]
+                        .received_bytes
+                        .fetch_add(len.into(), Relaxed);
+                }
+            }
+            // We closed it, so nothing is known against the peer.
+            Input::Returned(number, job, has_failed) if place(number).is_none() => {
+                self.ask(job, has_failed, now)
+            }
+            // If a second link fails the job, or the only one does, the trouble is the peer's, and the session is told.
+            Input::Returned(number, job, has_failed) => {
+                let place = place(number).expect("it is open");
+                if self.links[place].pair.is_some() {
+                    self.close(place, now);
+                } else {
+                    self.links[place].pace.handle_withdrawn(job.chunk.len);
+                    if self.links.len() == 1 {
+                        return;
+                    }
+                }
+                if !has_failed {
+                    self.ask(job, true, now);
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, mut job: Job, has_failed: bool, now: Duration) {
+        let paired =
+            Vec::from_iter(self.links.iter().enumerate().filter_map(|(at, it)| Some((at, it.pair?))));
+        // Every node gives a chunk the same home, so a relay sends it on by a card beside its pages.
+        let nodes = BTreeSet::from_iter(paired.iter().map(|(_, pair)| pair.theirs.numa_node));
+        let home = nodes.iter().nth(job.id as usize % nodes.len().max(1));
+        let paces =
+            paired.iter().map(|(at, pair)| (self.links[*at].pace, Some(&pair.theirs.numa_node) == home));
+        let chosen = pace::soonest(&Vec::from_iter(paces), job.chunk.len, now).map(|it| paired[it].0);
+        if self.links.is_empty() {
+            self.open(None);
+        }
+        let (link, inputs) = (&mut self.links[chosen.unwrap_or(0)], self.inputs.clone());
+        let (number, len) = (link.number, job.chunk.len);
+        job.watch(move |returned| {
+            _ = inputs.send(
+                returned.map_or(Input::Ended(number, len), |job| Input::Returned(number, job, has_failed)),
+            );
+        });
+        link.pace.handle_asked(len, now);
+        link.pipe.fetch(job, self.is_contested);
+    }
+
+    fn open(&mut self, pair: Option<Pair>) {
+        let (peer, version, tcp) = self.source.clone();
+        self.opened += 1;
+        let pipe = Pipe::new(peer, version, tcp).by(pair);
+        self.links.push(Link { number: self.opened, pair, pipe, pace: Pace::default() });
+    }
+
+    /// The last way to a peer is left to the patience of its pipe.
+    fn close_stuck(&mut self, now: Duration) {
+        let best = pace::best_speed(self.links.iter().map(|link| link.pace), now);
+        for place in (0..self.links.len()).rev() {
+            let link = &self.links[place];
+            if link.pace.is_stuck(best, now) && (link.pair.is_some() || self.links.len() > 1) {
+                self.close(place, now);
+            }
+        }
+    }
+
+    /// Its jobs come back as its streams end.
+    fn close(&mut self, place: usize, now: Duration) {
+        let Some(pair) = self.links.remove(place).pair else { return };
+        let (peer, _, tcp) = &self.source;
+        let card = &tcp.caller.dialer.cards().own()[pair.ours];
+        tracing::debug!(%peer, from = card.name, to = %pair.theirs.addr, "giving up a link for now");
+        card.losses.fetch_add(1, Relaxed);
+        self.pairing.handle_lost(pair, now);
+    }
+}
+
+async fn probe(tcp: Arc<Tcp>, peer: SocketAddr, pair: Pair) -> (Pair, bool) {
+    let Ok(_room) = tcp.caller.room_for_stream(1) else { return (pair, false) };
+    (pair, matches!(timeout(PROBE_TIMEOUT, tcp.caller.dialer.dial_by(pair, peer)).await, Ok(Ok(_))))
+}
