@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "the standard library cannot start a process in a session of its own")]
 
+mod address;
 mod home;
 pub mod process;
 
@@ -11,6 +12,7 @@ use std::{
     env,
     fs::{self, DirBuilder, File},
     io,
+    net::{Ipv4Addr, SocketAddr},
     os::unix::{fs::DirBuilderExt, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::{Child, Command, Stdio},
@@ -104,8 +106,12 @@ impl OwnAgent {
         let room = rustix::fs::statvfs(SHARED_MEMORY).map(|it| it.f_blocks * it.f_frsize)?;
         let half_of_memory = chainload_agent::default_ram_bytes() * 2;
         let ram_bytes = if room == 0 { half_of_memory } else { half_of_memory.min(room) };
-        let listen = if self.registry.is_some() { "0.0.0.0:0" } else { "127.0.0.1:0" };
-        let defaults = [("CHAINLOAD_RAM_SIZE", ram_bytes.to_string()), ("CHAINLOAD_LISTEN", listen.into())];
+        let listen =
+            self.registry.as_ref().and_then(|_| address::for_peers()).unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let defaults = [
+            ("CHAINLOAD_RAM_SIZE", ram_bytes.to_string()),
+            ("CHAINLOAD_LISTEN", SocketAddr::new(listen, 0).to_string()),
+        ];
         command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
         command.args(["agent", "--gate=off", "--socket-mode=600", "--sources=hf://,oci://,oci+http://"]);
         command.arg("--socket").arg(self.socket()).arg("--ram-dir").arg(self.home.ram());

@@ -9,7 +9,7 @@ use std::{
 use chainload_client::{AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, RefusalKind, Stage};
 
 use super::{detail, explain, first_use};
-use crate::{exit, own_agent::OwnAgent, progress::Meter, units};
+use crate::{exit, output, own_agent::OwnAgent, progress::Meter, units};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -58,6 +58,12 @@ impl Node {
         meter: &mut Meter,
     ) -> anyhow::Result<(ModelRef, Option<String>)> {
         let (client, store) = (self.client.clone(), self.store.clone());
+        let is_empty = |folder: &&String| std::fs::read_dir(folder).is_ok_and(|mut it| it.next().is_none());
+        if let Some(folder) = first_use::hub_name(name).and(store.as_ref()).filter(is_empty) {
+            output::note(format_args!(
+                "if {folder} is a new store, and no missing mount, run `mkdir {folder}/.chainload`"
+            ));
+        }
         let mut look_up = || {
             client.resolve_with_commit(name, time_left(), |progress| {
                 meter.show(0, 0, &detail(progress));
