@@ -44,6 +44,30 @@ fills the tier. So at most two are held, and the engine is told to go back befor
 
 A release looks only at the command's own processes. Looking at all of them would find the agent, and other servers with leases of their own. Missing one is safe, since eviction only unlinks.
 
+## Measured
+
+SmolLM2-135M, 272 MB, from a mirror of the hub, on a shared machine of 32 cores with a load of 29 to 55. The two were timed in turn, and the weights' SHA-256 was checked.
+
+| | runs | goal |
+| --- | --- | --- |
+| `hf download`, s | 2.97, 3.24, 2.83, 3.37, 3.39, 3.07 | |
+| a cold `run`, s | 2.48, 2.01, 2.98, 3.21, 2.43, 3.62 | 1.1 times that; the last was 1.18 |
+| with the files on disk and no agent, s | 0.29 to 0.44 | |
+| cached, until the command starts, median of 31, ms | 31.5, 32.4, 33.5; the worst single run took 77 | **20, missed** |
+| the same by digest, with no view | 18.4, 28.4, 30.2 | |
+| the same by digest, before this work | 21.6, 27.9, 31.5 | |
+
+A cached run by name adds a lookup in the store and a view on a disk to a start that already runs three programs. It has not been timed on a quiet machine.
+
+SGLang 1.0.2 ran on a CPU, beside vLLM's packages, with `--device cpu --attention-backend torch_native` and the manual's recipe. After a move of the tag, and after a rollback, its log-probabilities equalled a fresh
+start's on that version. A generation of 300 tokens that was under way ended before the swap, and its first 60, which were compared, were the old version's. It gave the same answers after `--release-when-ready` and an eviction.
+**Wrong guess:** that the eviction had changed an answer. A second ask differs from the first anyway.
+
+## One lookup for each file
+
+A first use copies the model, so a whole fleet asks the hub where a large file is only twice: once to read it, and once to learn whether it needs a login. A version that is read at the hub costs one lookup
+for each file and each agent that reads some of it. Only the planner could lower that, by giving a reader whole files.
+
 ## Not built: `{}` as a real directory
 
 `model_signing` and `ollama create` refuse our path, which is a link. But that path must name the model, stay the same when its copy moves between tiers, and be the same with and without a gate. Only a link or a mount does all that,
