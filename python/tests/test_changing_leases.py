@@ -34,18 +34,20 @@ def leased(agent: Agent) -> set[str]:
 class Follower:
     """Its command notes each call, and fails for a version that has a file named `bad`."""
 
-    def __init__(self, cluster: Cluster, *command: str, ram_size: str = "256MB") -> None:
+    def __init__(self, cluster: Cluster, *command: str, **flags: object) -> None:
         self.cluster, self.agent, self.log = (
             cluster,
-            cluster.add_agent(ram_size=ram_size),
+            cluster.add_agent(**flags),
             cluster.dir / "log",
         )
         self.log.touch()
         self.first = self.publish()
         self.tag(self.first)
         hook = f'test -s {{}}/weights && echo "$CHAINLOAD_MODEL" >> {self.log} && test ! -e {{}}/bad'
-        flags = ["m:prod", "--on-change", hook, "--poll-interval=100ms", "--"]
-        self.run = self.agent.spawn("run", *flags, *(command or ["sh", "-c", "echo; cat"]))
+        words = ["m:prod", "--on-change", hook, "--poll-interval=100ms", "--"]
+        self.run = self.agent.spawn(
+            "run", *words, *(command or ["sh", "-c", "echo; cat"]), stderr=subprocess.PIPE
+        )
         self.said = self.run.stdout.readline()
 
     def publish(self, *others: str) -> str:
@@ -83,6 +85,14 @@ def test_after_a_failure_both_versions_stay_and_room_for_two_is_enough(cluster: 
     assert leased(follower.agent) == {follower.first, bad}
     follower.move_to(good := follower.publish())
     assert follower.calls()[-3:] == [bad, follower.first, good]
+
+
+@pytest.mark.usefixtures("gates")
+def test_a_version_that_needs_a_gate_is_not_followed(cluster: Cluster) -> None:
+    follower = Follower(cluster, ram_size="10MB", accel_size="10MB", accel_dir=cluster.dir / "accel")
+    follower.tag(cluster.publish("m", {f"{it}.bin": os.urandom(1_500_000) for it in "abcdefgh"}))
+    assert "lies in two memory tiers" in next(it for it in follower.run.stderr if "warning" in it)
+    assert not follower.calls()
 
 
 def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None:

@@ -86,6 +86,13 @@ impl OnChange {
         }
         if self.tried.is_none() {
             let Some(lease) = self.load(wanted)? else { return Ok(()) };
+            // The engine has no copy of that gate's device, so its death could make files seem absent.
+            let is_gated = lease.check_order().accept().gates_sign_of_life().is_some();
+            ensure!(
+                !is_gated,
+                "{} lies in two memory tiers; make room for it in one, or restart",
+                wanted.short()
+            );
             let version = Version::new(wanted, &lease);
             self.leases.add(lease)?;
             self.tried = Some(version);

@@ -25,13 +25,6 @@ impl Kept {
         Self { number, lock, gate: device.and_then(|it| Gate::with(&check, OwnedFd::from(it).into())), check }
     }
 
-    /// One that comes while the command runs. Only we then have its gate's device.
-    pub fn added(number: RawFd, lock: File, order: &CheckOrder) -> Self {
-        let kept = Self::new(number, lock, order, None);
-        let device = kept.check.gates_device().ok().flatten();
-        Self { gate: device.and_then(|it| Gate::with(&kept.check, it)), ..kept }
-    }
-
     pub fn check(&self) -> Result<(), Error> {
         self.check.make(&self.lock)
     }

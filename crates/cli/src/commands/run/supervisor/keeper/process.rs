@@ -97,7 +97,9 @@ pub fn serve(line: Line) -> io::Result<()> {
         }
         while let Some(change) = changes::receive(&changes) {
             match change {
-                Change::Add(number, lock, order) => keeping.leases.push(Kept::added(number, lock, &order)),
+                Change::Add(number, lock, order) => {
+                    keeping.leases.push(Kept::new(number, lock, &order, None))
+                }
                 Change::End(number) => keeping.leases.retain(|it| it.number != number),
             }
         }
