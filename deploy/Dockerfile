@@ -13,7 +13,11 @@ RUN cp "$(scripts/build-static)" /chainload \
     && scripts/glibc-notice >/notices/GLIBC-LICENSE \
     && scripts/licences --notices >/notices/THIRD-PARTY-LICENSES
 
-FROM debian:bookworm-slim
+# The static binary cannot load libibverbs.
+FROM build AS build-dynamic
+RUN cargo build --locked --profile dist --package chainload
+
+FROM debian:bookworm-slim AS plain
 # curl and jq are for node-domain.
 RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates curl jq \
@@ -24,3 +28,14 @@ COPY LICENSE /usr/share/doc/chainload/
 COPY deploy/helm/node-domain /usr/local/bin/
 ENTRYPOINT ["chainload"]
 CMD ["agent"]
+
+# With `--target rdma`, for agents that use `--rdma`.
+FROM plain AS rdma
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends ibverbs-providers \
+    && rm -rf /var/lib/apt/lists/*
+COPY --from=build-dynamic /src/target/dist/chainload /usr/local/bin/chainload-dynamic
+ENTRYPOINT ["chainload-dynamic"]
+CMD ["agent"]
+
+FROM plain

@@ -79,6 +79,23 @@ def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
     assert agents["containers"][0]["image"] == f"chainload:{version('chainload')}"
 
 
+def test_rdma_gets_its_devices_and_may_pin_memory_but_only_on_a_trusted_network():
+    rdma, trusted = (
+        {"devices": ["mlx5_0", "mlx5_1"], "resource": "rdma/hca"},
+        {"extraArgs": ["--encrypt=false"]},
+    )
+    workload = render(LEAST | trusted | {"rdma": rdma})["DaemonSet"]
+    kubernetes_validate.validate(workload, "1.37", strict=True)
+    [agent], [usual] = (pod(it)["containers"] for it in (workload, render(LEAST)["DaemonSet"]))
+    assert "--rdma=mlx5_0,mlx5_1" in agent["args"] and agent["resources"]["limits"]["rdma/hca"] == 1
+    assert agent["securityContext"]["capabilities"] == {"drop": ["ALL"], "add": ["IPC_LOCK"]}
+    assert usual["securityContext"]["capabilities"] == {"drop": ["ALL"]}
+    with pytest.raises(helm.HelmError, match="if the network is trusted"):
+        render(LEAST | {"rdma": rdma})
+    with pytest.raises(helm.HelmError, match=r"set rdma\.resource"):
+        render(LEAST | trusted | {"rdma": {"devices": ["mlx5_0"]}})
+
+
 def test_only_the_store_has_no_default():
     with pytest.raises(helm.HelmError, match="set store"):
         render({})

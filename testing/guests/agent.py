@@ -79,5 +79,7 @@ def start_fleet(agents: list[Agent], flags: str = "") -> None:
 
 
 def await_fleet(agents: list[Agent]) -> None:
-    for agent in agents:
-        until(lambda: len(agent.json("status")["nodes"]) == len(agents))  # noqa: B023
+    def is_whole(status: Outcome) -> bool:
+        return status.code == 0 and len(json.loads(status.out)["nodes"]) == len(agents)
+
+    together(lambda it: until(lambda: is_whole(it.command("status --json"))), agents)

@@ -40,6 +40,8 @@ class Case:
     # With "files" or "pack" there is no holder, and the followers read that from the store.
     source: str = "holder"
     encrypt: str = "true"
+    # With 1 and encrypt=false, chunks go by RDMA on card.c, whose copying is not counted.
+    rdma: int = 0
     coding: str = "true"
     weights: str = "bf16"
     chunk_kib: int = 4096
@@ -86,6 +88,8 @@ class Agent:
             "encrypt": case.encrypt,
         }
         pinned = ["taskset", "-c", ",".join(map(str, cores))]
+        if case.rdma:
+            pinned += ["env", f"LD_LIBRARY_PATH={work}", "CHAINLOAD_RDMA=stand-in"]
         self.command = [*pinned, binary, "agent", *(f"--{k}={v}" for k, v in flags.items())]
 
     @contextlib.contextmanager
@@ -210,6 +214,9 @@ def limit_flows(agent: Agent, mbit: int) -> None:
 
 def measure(binary: str, work: Path, case: Case, ref: str) -> str:
     subprocess.run(["mount", "-o", f"remount,huge={case.huge}", work / "tiers"], check=True)
+    if case.rdma:
+        card = Path(__file__).with_name("card.c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", work / "libibverbs.so.1", card], check=True)
     cores = sorted(os.sched_getaffinity(0))[: case.cores]
     holder, *followers = agents = [Agent(binary, work, at, case, cores) for at in range(case.followers + 1)]
     if not followers:
@@ -239,6 +246,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             sum(agent.count(name) for agent in agents) / size
             for name in ("wire_sent_bytes", "forwarded_bytes")
         )
+        if case.rdma and sum(agent.count("rdma_received_bytes") for agent in agents) < size:
+            raise RuntimeError("some bytes did not go by RDMA")
         compare(work, ref, folders)
     for folder in [work / "nodes", *(work / "disk").iterdir()]:
         shutil.rmtree(folder)

@@ -80,6 +80,7 @@ impl Reporter {
             advice: self
                 .disk_advice()
                 .or_else(|| self.relay.lacking_lender())
+                .or_else(|| self.relay.rdma_trouble())
                 .or_else(|| self.loader.slow_disk.advice()),
             cannot_vouch: self.cache.manage().cannot_vouch(),
             lacks_only_memory: self.cache.manage().lacks_only_memory(),

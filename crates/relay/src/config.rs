@@ -15,6 +15,8 @@ pub struct RelayConfig {
     pub coding: bool,
     /// Off, each domain reads storage for itself.
     pub cross_domain: bool,
+    /// The devices that carry chunks by RDMA. With none, it is off.
+    pub rdma: Vec<String>,
 }
 
 impl RelayConfig {

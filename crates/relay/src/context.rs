@@ -5,6 +5,7 @@ use std::sync::Arc;
 use chainload_cache::Cache;
 use chainload_model::{Digest, Manifest};
 use chainload_origin::{Storage, loose::LooseManifests};
+use chainload_rdma::Rdma;
 use chainload_traffic::NodeTraffic;
 use chainload_transport::{Caller, Tcp};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ pub struct Context {
     pub cache: Cache,
     pub caller: Arc<Caller>,
     pub tcp: Arc<Tcp>,
+    pub rdma: Arc<Rdma>,
     pub storage: Arc<Storage>,
     pub traffic: Arc<NodeTraffic>,
     pub switchboard: Arc<Switchboard>,

@@ -28,6 +28,7 @@ use chainload_origin::{
     recheck::{Recheck, Subject},
 };
 pub use chainload_origin::{StorageFault, StorageTrouble, lending::Reply as LenderReply, recheck::Lookup};
+use chainload_rdma::Rdma;
 use chainload_registry::{Refresher, View};
 use chainload_store::{Store, StoreError};
 use chainload_traffic::NodeTraffic;
@@ -74,9 +75,12 @@ impl Relay {
             (Arc::new(Codings::new(config.coding, cache.buffers().clone())), Arc::<Table>::default());
         let tcp =
             Tcp::new(config.max_send_rate, caller.clone(), cache.clone(), traffic.clone(), codings.clone());
+        let tcp = Arc::new(tcp);
+        let rdma = Rdma::new(&config.rdma, caller.clone(), tcp.clone(), cache.clone(), traffic.clone());
         let (index, inputs) = tokio::sync::mpsc::unbounded_channel();
         let context = Arc::new(Context {
-            tcp: tcp.into(),
+            tcp,
+            rdma: rdma.into(),
             storage: Storage::new(store, cache.clone(), caller.clone(), traffic.clone(), codings).into(),
             switchboard: Switchboard::new(caller.clone(), traffic.counters.clone(), table.clone()).into(),
             membership: Membership::new(view, config.cross_domain).into(),
@@ -186,6 +190,10 @@ impl Relay {
 
     pub fn note_good_listing(&self) {
         self.context().storage.troubles.handle_good_listing();
+    }
+
+    pub fn rdma_trouble(&self) -> Option<String> {
+        self.context().rdma.trouble()
     }
 
     pub fn lacking_lender(&self) -> Option<String> {

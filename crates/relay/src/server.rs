@@ -44,12 +44,19 @@ impl Server {
 
 async fn answer(mut connection: Connection, server: Arc<Server>) -> io::Result<()> {
     let Server { sessions, lender, answerer } = &*server;
-    let Context { cache, caller, tcp, storage, switchboard, index, .. } = &*sessions.0;
+    let Context { cache, caller, tcp, rdma, storage, switchboard, index, .. } = &*sessions.0;
     let peer = connection.tcp().peer_addr()?.ip();
     let open = caller.allowances.at(peer, Use::Connections).try_one()?;
     let (hello, room) = step(caller.allowances.messages(&connection)?.read(&mut connection)).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
+    let announcer = |version, by| {
+        let storage = storage.clone();
+        move || {
+            let storage = storage.clone();
+            async move { storage.retired.pass_on(version, by, &storage.caller).await }
+        }
+    };
     match hello {
         Hello::Control(version) => sessions.accept(version, peer, Carrier::Own(connection), open)?,
         Hello::Trunk => {
@@ -61,12 +68,10 @@ async fn answer(mut connection: Connection, server: Arc<Server>) -> io::Result<(
         Hello::Index => _ = index.send(Input::Accepted(peer, Carrier::Own(connection), open)),
         Hello::Reading => shared_cap::serve(&mut connection, caller).await?,
         Hello::Chunks { version, by, is_bulk } => {
-            let storage = storage.clone();
-            let announce = move || {
-                let storage = storage.clone();
-                async move { storage.retired.pass_on(version, by, &storage.caller).await }
-            };
-            tcp.clone().serve(connection, (version, by, is_bulk), open, announce).await?;
+            tcp.clone().serve(connection, (version, by, is_bulk), open, announcer(version, by)).await?;
+        }
+        Hello::Rdma { version, by, card } => {
+            rdma.clone().serve(connection, (version, by, card), open, announcer(version, by)).await?;
         }
         Hello::Manifest(version) => {
             let _turn = caller.allowances.wait_for(&connection, Use::Manifests, 1).await?;

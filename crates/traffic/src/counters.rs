@@ -19,6 +19,8 @@ pub enum Count {
     WireSentBytes,
     ForwardedBytes,
     LentBytes,
+    RdmaReceivedBytes,
+    RdmaFailures,
     CorruptChunks,
     ControlMessages,
     ControlBytes,
@@ -53,6 +55,10 @@ impl Count {
             Self::WireSentBytes => ("wire_sent_bytes", "What was sent to peers, at its size on the wire"),
             Self::ForwardedBytes => ("forwarded_bytes", "Chunks sent on in the coding in which they came"),
             Self::LentBytes => ("lent_bytes", "Read from storage for other nodes"),
+            Self::RdmaReceivedBytes => ("rdma_received_bytes", "Verified chunks that came by RDMA"),
+            Self::RdmaFailures => {
+                ("rdma_failures", "Times that RDMA with a peer failed, and was left for a while")
+            }
             Self::CorruptChunks => ("corrupt_chunks", "Chunks from peers that failed their checksum"),
             Self::ControlMessages => ("control_messages", "Control messages sent"),
             Self::ControlBytes => ("control_bytes", "Size of the control messages sent"),

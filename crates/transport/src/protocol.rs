@@ -45,6 +45,8 @@ pub enum Hello {
     Reading,
     /// Answered by whether the listener has verified this name, or can.
     Name(ModelRef),
+    /// Like `Chunks`, but for keys to READ them with, on the card that has this place in each agent's list: see `chainload-rdma`.
+    Rdma { version: Digest, by: SocketAddr, card: u8 },
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

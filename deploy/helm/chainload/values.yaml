@@ -121,6 +121,14 @@ tolerations:
   - { key: nvidia.com/gpu, operator: Exists }
 serviceAccountAnnotations: {}
 
+# The cards do the copying, which saves CPU. Off, since RDMA neither encrypts nor authenticates, and no real card has been
+# timed. Turn it on where the network is trusted, and cores limit a load (journal/rdma.md). See docs/guides/rdma.md.
+rdma:
+  # Such as [mlx5_0, mlx5_1].
+  devices: []
+  # What your device plug-in calls them, such as rdma/hca_shared_devices_a. Only that lets a container open them.
+  resource: ""
+
 # Any other flags of `chainload agent`, such as [--restore-from-peers].
 extraArgs: []
 extraVolumes: []

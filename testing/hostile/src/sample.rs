@@ -36,6 +36,7 @@ pub fn relay_config() -> RelayConfig {
         stealing: true,
         coding: true,
         cross_domain: true,
+        rdma: Vec::new(),
     }
 }
 

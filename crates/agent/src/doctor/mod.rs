@@ -8,6 +8,7 @@ mod links;
 mod machine;
 mod memory;
 mod probe;
+mod rdma;
 mod setup;
 mod storage;
 
@@ -108,6 +109,9 @@ impl Doctor {
                 "give a --state-dir that only the agent's user can write to, and restart the agent",
             )
         }));
+        let devices = self.config.relay.rdma.clone();
+        let hangs = || vec![Finding::fail("RDMA", "a device hangs", "see the kernel's log")];
+        findings.extend(apart(move || rdma::examine(&devices)).await.unwrap_or_else(hangs));
         let gate = self.config.tiers.gate.clone();
         let check_gate = move || {
             let found = "`run --early` and Python wait for all the weights, and are refused a spread version";

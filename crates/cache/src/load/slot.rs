@@ -110,6 +110,11 @@ impl Slot {
         Ok(&mut aligned(&mut self.stage)[..len])
     }
 
+    /// The same, with room for all the rest of the chunk.
+    pub fn spare_whole(&mut self) -> io::Result<&mut [u8]> {
+        self.at_least(self.writer.chunk().len as usize)
+    }
+
     /// Like [`Self::spare`], with room for `len` bytes or for the rest of the chunk.
     fn at_least(&mut self, len: usize) -> io::Result<&mut [u8]> {
         self.is_staging = false;

@@ -13,7 +13,11 @@ use chainload_cache::TierConfig;
 use chainload_client::{DEFAULT_SOCKET, labels};
 use chainload_registry::{Backend, EtcdConfig, EtcdLogin, KubernetesConfig};
 use chainload_wire::{Secret, Security, TlsFiles};
-use clap::{ArgAction, builder::BoolishValueParser, value_parser};
+use clap::{
+    ArgAction,
+    builder::{BoolishValueParser, NonEmptyStringValueParser},
+    value_parser,
+};
 use tracing_subscriber::{Layer, filter::Targets, prelude::*};
 
 use super::StoreLocation;
@@ -184,6 +188,12 @@ struct Transfers {
     /// Whether domains feed each other, instead of each reading storage
     #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = true)]
     cross_domain: bool,
+    // The cards do the copying, which saves CPU. Off, since RDMA neither encrypts nor authenticates, and no real card has
+    // been timed. Turn it on where the network is trusted, and cores limit a load. See journal/rdma.md.
+    /// Move chunks by RDMA on these devices, such as mlx5_0,mlx5_1, and by TCP where that fails. It needs --encrypt false [default: off]
+    #[arg(long, env = "CHAINLOAD_RDMA", value_name = "DEVICES", value_delimiter = ',')]
+    #[arg(conflicts_with = "max_send_rate", value_parser = NonEmptyStringValueParser::new())]
+    rdma: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -269,6 +279,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Readers may be other users: they must be able to read the tiers, and never to write them.
     rustix::process::umask(rustix::fs::Mode::WGRP | rustix::fs::Mode::WOTH);
     let Args { tiers, transfers, access, monitoring, .. } = args;
+    ensure!(
+        transfers.rdma.is_empty() || !access.encrypt,
+        "RDMA neither encrypts nor authenticates; if the network is trusted, give --encrypt false with --rdma"
+    );
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let disk = (&*tiers.disk_dir, tiers.disk_size > 0);
@@ -321,6 +335,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             stealing: transfers.stealing,
             coding: transfers.coding,
             cross_domain: transfers.cross_domain,
+            rdma: transfers.rdma.clone(),
         },
     })
 }

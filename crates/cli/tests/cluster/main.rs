@@ -28,6 +28,7 @@ mod packs;
 mod pressure;
 mod prometheus;
 mod protocol;
+mod rdma;
 mod registry;
 mod relay;
 mod rollouts;

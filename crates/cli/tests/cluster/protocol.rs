@@ -6,13 +6,14 @@ use std::{fs, path::Path};
 use chainload_wire::PROTOCOL_VERSION;
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 8] = [
+const SOURCES: [&str; 9] = [
     "agent/src/fleet",
     "agent/src/report.rs",
     "client/src/command.rs",
     "chain/src",
     "model/src",
     "origin/src",
+    "rdma/src",
     "relay/src",
     "transport/src",
 ];

@@ -557,7 +557,7 @@ impl Session {
         job.arrived = self.context.traffic.link.arrived.clone();
         if let Source::Peer(peer) = source {
             let pipe =
-                self.pipes.entry(peer).or_insert_with(|| self.context.tcp.open(peer, self.status.version));
+                self.pipes.entry(peer).or_insert_with(|| self.context.rdma.open(peer, self.status.version));
             pipe.fetch(job, self.node.is_contested(peer));
         } else {
             let file = fill.manifest().files()[chunk.file].path.clone();

@@ -115,6 +115,12 @@ spec:
             {{- with .Values.interfaces }}
             - {{ printf "--interfaces=%s" (join "," .) | quote }}
             {{- end }}
+            {{- with .Values.rdma.devices }}
+            {{- if not (has "--encrypt=false" $.Values.extraArgs) }}
+            {{- fail "RDMA neither encrypts nor authenticates; if the network is trusted, add --encrypt=false to extraArgs" }}
+            {{- end }}
+            - --rdma={{ join "," . }}
+            {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}
@@ -135,7 +141,11 @@ spec:
           resources:
             # A CPU limit would throttle transfers.
             requests: { cpu: {{ quote $size.cpu }}, memory: {{ $memory }} }
-            limits: { memory: {{ $memory }} }
+            limits:
+              memory: {{ $memory }}
+              {{- if .Values.rdma.devices }}
+              {{ required "set rdma.resource to what your device plug-in offers" .Values.rdma.resource }}: 1
+              {{- end }}
           readinessProbe:
             httpGet: { path: /readyz, port: metrics }
             timeoutSeconds: 5
@@ -146,7 +156,7 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
+            capabilities: { drop: [ALL]{{ if .Values.rdma.devices }}, add: [IPC_LOCK]{{ end }} }
           volumeMounts:
             - { name: socket, mountPath: /run/chainload }
             - { name: above-ram, mountPath: {{ dir $ram.hostPath }}, mountPropagation: HostToContainer }

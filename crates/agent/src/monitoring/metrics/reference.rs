@@ -51,6 +51,8 @@ fn full_scrape() -> String {
         Count::WireSentBytes,
         Count::ForwardedBytes,
         Count::LentBytes,
+        Count::RdmaReceivedBytes,
+        Count::RdmaFailures,
         Count::CorruptChunks,
         Count::ControlMessages,
         Count::ControlBytes,
