@@ -193,8 +193,62 @@ fn restarts(seed: u64) -> Vec<(&'static str, Scenario)> {
     ]
 }
 
+/// Small fleets with uneven links, pauses and collapses, as they are run on real links. They take seconds.
+fn quick(seed: u64) -> Vec<(&'static str, Scenario)> {
+    let sized = |racks: &[usize], mb: u64, kib: u32| {
+        let model = Model { bytes: mb * 1_000_000, files: 10, chunk_bytes: kib << 10 };
+        load(Scenario::new(Fleet::larkspur(racks.into(), 1000.0), model), 0, 0.1, seed)
+    };
+    let slow = |it: Scenario, at, hosts: &[usize], share, seconds| {
+        let (who, lasts) = (Who::Hosts(hosts.into()), Some(Time::from_secs(seconds)));
+        it.at(at, Step::Strike(who, Fault::Slow(share), lasts))
+    };
+    let mixed = || sized(&[12, 8, 3, 3, 3, 2, 2, 2, 2, 1, 1, 1], 160, 256);
+    let half = || slow(mixed(), 0.0, &[1, 2, 7, 12, 17, 21, 23, 30, 31, 37], 0.5, 20);
+    let quarter = slow(mixed(), 0.0, &[0, 4, 5, 15, 20, 28, 34, 38], 0.25, 20);
+    let queued = |mut it: Scenario, queue| {
+        it.fleet.storage_per_node *= 2.0;
+        it.fleet.set_queues(ms(queue), false);
+        it
+    };
+    let plain = || queued(sized(&[8, 7, 4, 3, 2], 200, 256), 250);
+    let short = || queued(sized(&[6; 4], 25, 128), 100);
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut often = |count, fault, millis: std::ops::Range<u64>| {
+        (0..count).fold(sized(&[12; 3], 200, 256), |it, _| {
+            let lasts = Some(ms(rng.u64(millis.clone())));
+            it.at(1.0 + rng.f64() * 14.0, Step::Strike(Who::Host(rng.usize(1..30)), fault, lasts))
+        })
+    };
+    let racks = || sized(&[12; 3], 200, 256);
+    let frozen =
+        |it: Scenario| it.at(3.0, Step::Strike(Who::Hosts(vec![5, 20]), Fault::Freeze, Some(ms(16_000))));
+    vec![
+        ("quick: healthy", racks()),
+        ("quick: small racks", mixed()),
+        ("quick: half", half()),
+        ("quick: half, early", Scenario { ingest: Some(30e6), ..half() }),
+        ("quick: quarter, tenth", slow(quarter, 0.0, &[9, 18, 35], 0.1, 20)),
+        ("quick: queues", plain()),
+        ("quick: queues, quarter", slow(plain(), 0.0, &[1, 4, 5, 10, 14, 15, 21, 23], 0.25, 24)),
+        ("quick: collapse", slow(short(), 0.5, &[1, 9, 14, 23], 0.0125, 12)),
+        ("quick: collapse at once", slow(short(), 0.0, &[0, 6, 15, 23], 0.0125, 12)),
+        ("quick: hiccups", often(40, Fault::Freeze, 50..250)),
+        ("quick: dips", often(10, Fault::Slow(0.2), 1000..2000)),
+        ("quick: frozen", frozen(racks())),
+        ("quick: frozen, early", Scenario { ingest: Some(30e6), ..frozen(racks()) }),
+        ("quick: 5% nodes", slow(racks(), 3.0, &[5, 20, 21], 0.05, 16)),
+        (
+            "quick: 5% nodes, early",
+            Scenario { ingest: Some(30e6), ..slow(racks(), 3.0, &[5, 20, 21], 0.05, 16) },
+        ),
+        ("quick: 50% nodes", slow(racks(), 3.0, &[5, 20, 21], 0.5, 16)),
+        ("quick: 50% singleton", slow(sized(&[1; 20], 200, 256), 3.0, &[5], 0.5, 20)),
+    ]
+}
+
 fn main() {
-    let all = |seed| shapes(seed).into_iter().chain(restarts(seed));
+    let all = |seed| shapes(seed).into_iter().chain(restarts(seed)).chain(quick(seed));
     let parts = env::args().nth(1).unwrap_or_default();
     if let Some(seed) = env::args().nth(2) {
         let mut shapes = all(seed.parse().expect("a seed is a number"));
