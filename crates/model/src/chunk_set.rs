@@ -27,11 +27,17 @@ impl ChunkSet {
     }
 
     pub fn add_all(&mut self, other: &Self) {
+        if other.is_empty() {
+            return;
+        }
         self.0 |= &other.0;
         self.compact();
     }
 
     pub fn remove_all(&mut self, other: &Self) {
+        if other.is_empty() {
+            return;
+        }
         self.0 -= &other.0;
         self.compact();
     }
@@ -73,6 +79,11 @@ impl ChunkSet {
         self.remove_all(&taken);
         taken.add_all(&self.take_last(count - taken.len() as usize));
         taken
+    }
+
+    /// For a set that gains and loses single chunks, and is counted after each. To count runs, one must walk through them.
+    pub fn prepare_for_churn(&mut self) {
+        self.remove_run_compression();
     }
 
     /// Kept as runs, every other chunk would take sixteen times as much as in a bitmap.
@@ -142,7 +153,12 @@ impl<'de> Deserialize<'de> for ChunkSet {
             if next > MAX_CHUNKS {
                 return Err(D::Error::custom("a chunk number is out of range"));
             }
-            set.insert_range(start..next);
+            // A short run is appended, which needs no search.
+            if length > 8 {
+                set.insert_range(start..next);
+            } else {
+                (start..next).for_each(|chunk| _ = set.try_push(chunk));
+            }
         }
         let mut set = Self(set);
         set.compact();

@@ -37,6 +37,8 @@ pub struct Head {
     pub granted: ChunkSet,
     /// Given up, which the planner has yet to hear.
     pub returned: ChunkSet,
+    /// Claimed, which the downloader has yet to hear.
+    pub begun: Vec<ChunkId>,
     /// Reads that we have stopped, for upstreams to supply. They count as read.
     abandoned: ChunkSet,
     /// Reads in flight that the planner is to know are late, and those of them that it has yet to hear of.
@@ -100,6 +102,7 @@ impl Default for Head {
             granted,
             returned,
             abandoned,
+            begun: Vec::new(),
             late: ChunkSet::default(),
             newly_late: ChunkSet::default(),
             recalled: BTreeMap::new(),
@@ -404,6 +407,7 @@ impl Head {
     pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
         let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
         self.granted.remove(chunk);
+        self.begun.push(chunk);
         let len = channel.fetch(chunk, source, needs, lines);
         if cap.is_some() {
             channel.owed = (channel.paid_until(cap).max(lines.now.saturating_sub(RETRY)), len);

@@ -66,6 +66,7 @@ impl Load {
         needs.have = have;
         needs.wanted = needs.part.select(ChunkSet::all(needs.manifest.chunk_count())).without(&needs.have);
         needs.wanted.remove_all(&in_flight);
+        [&mut needs.have, &mut needs.wanted].into_iter().for_each(ChunkSet::prepare_for_churn);
         self.stall_detector = StallDetector::new(lines.now);
         if !self.is_running {
             // One that is only late is healthy. To put off its first files would cost it more than its lateness costs others.
@@ -95,10 +96,11 @@ impl Load {
     pub fn cover(&mut self, chunks: ChunkSet, replace: bool) {
         if replace {
             self.needs.covered = chunks;
+            self.downloader.review(&self.needs);
         } else {
             self.needs.covered.add_all(&chunks);
+            self.downloader.cover(&chunks);
         }
-        self.downloader.review(&self.needs);
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.
@@ -129,7 +131,7 @@ impl Load {
             let Some(chunk) = only.or(drawn).filter(|&it| free.contains(it)) else { return };
             self.paid_until = lines.now + self.cost_unbidden(self.needs.manifest.chunk(chunk).len, agents);
             self.head.read(chunk, Source::Lender(helper), &mut self.needs, lines);
-            self.downloader.withdraw(chunk);
+            self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
         }
     }
 
@@ -210,7 +212,7 @@ impl Load {
             return 0;
         }
         self.read_if_starved(lines);
-        let backlog = self.downloader.backlog(lines) as f64;
+        let backlog = self.downloader.backlog(&self.needs, lines) as f64;
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Each hop is then slow, and much of a small version would be on one node alone.
@@ -225,11 +227,8 @@ impl Load {
                 traffic,
                 lines,
             );
-            self.head
-                .windows()
-                .flat_map(Window::chunks)
-                .for_each(|(chunk, _)| self.downloader.withdraw(chunk));
         }
+        self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
         self.downloader.pump(&mut self.needs, traffic, lines);
         self.downloader.cannot_read = self.head.only_borrows;
         self.downloader.poll_hurry(&self.needs, lines);
@@ -437,7 +436,7 @@ impl Load {
                 lines.note(Note::Starved);
             }
             self.head.read(chunk, Source::Storage, &mut self.needs, lines);
-            self.downloader.withdraw(chunk);
+            self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
         }
     }
 

@@ -13,7 +13,7 @@ use super::{
     window::{MAX_QUEUEING_CHUNKS, SLACK, Window},
 };
 use crate::{
-    Addr, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
+    Addr, Node, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
     health::{Crawl, FALLEN, SLOW},
     talk::{ConnId, Exit, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
@@ -45,6 +45,8 @@ pub struct Downloader {
     made_way: Option<(u32, Time)>,
     /// The last chunk that was taken from one source for another, and how long it had waited there.
     moved: Option<(ChunkId, Time)>,
+    /// How many chunks were left when the backlog was last counted, when, and what it was.
+    counted: (u32, Time, u64),
 }
 
 impl Downloader {
@@ -98,6 +100,7 @@ impl Downloader {
 
     pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.urgency.handle_hurry(conn, lacks, needs, now);
+        self.upstreams.iter_mut().for_each(|upstream| upstream.picked.clear());
         self.has_news = true;
     }
 
@@ -136,6 +139,12 @@ impl Downloader {
         self.upstreams.iter_mut().for_each(|upstream| upstream.review(needs));
     }
 
+    /// Our domain has these too now.
+    pub fn cover(&mut self, chunks: &ChunkSet) {
+        let imports = self.upstreams.iter_mut().filter(|upstream| upstream.feed.distance > 0);
+        imports.for_each(|upstream| upstream.ready.remove_all(chunks));
+    }
+
     /// Has every upstream say again what it holds.
     pub fn ask_again(&mut self, needs: &Needs, lines: &mut Lines) {
         self.upstreams.iter_mut().filter(|up| !up.is_retired).for_each(|up| up.subscribe(needs, lines));
@@ -166,7 +175,7 @@ impl Downloader {
         }
         let lanes = self.pump_lanes(needs, traffic, lines);
         for place in (0..self.upstreams.len()).filter(|place| !lanes.contains(place)) {
-            while let Some(chunk) = self.next_from(&self.upstreams[place], needs, traffic, lines) {
+            while let Some(chunk) = self.next_from(place, needs, traffic, lines) {
                 self.fetch(place, chunk, needs, lines);
             }
         }
@@ -218,7 +227,11 @@ impl Downloader {
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
-    pub fn backlog(&self, lines: &Lines) -> u64 {
+    pub fn backlog(&mut self, needs: &Needs, lines: &Lines) -> u64 {
+        let (left, counted) = (needs.left(), &mut self.counted);
+        if left.abs_diff(counted.0) as usize + 1 < needs.stride() && lines.now < counted.1 + Node::TICK {
+            return counted.2;
+        }
         let is_flowing = |up: &&Upstream| {
             up.is_primary()
                 && up.is_usable(lines)
@@ -227,7 +240,8 @@ impl Downloader {
                 && !up.has_lately_fallen(lines.now)
         };
         let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left.is_some());
-        relays.map(|upstream| self.urgency.count(&upstream.ready)).sum()
+        *counted = (left, lines.now, relays.map(|upstream| self.urgency.count(&upstream.ready)).sum());
+        counted.2
     }
 
     /// Upstreams that have more for us than we can take.
@@ -372,15 +386,22 @@ impl Downloader {
             if fetches.filter(|&(_, asked)| lines.now < asked + ANSWER).count() as f64 >= most {
                 return lanes;
             }
-            let next = |&place: &usize| {
-                Some((self.next_from(&self.upstreams[place], needs, traffic, lines)?, place))
-            };
+            let next = |&place: &usize| Some((self.next_from(place, needs, traffic, lines)?, place));
             let Some((chunk, place)) = lanes.iter().filter_map(next).min() else { return lanes };
             self.fetch(place, chunk, needs, lines);
         }
     }
 
-    fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
+    fn next_from(
+        &mut self,
+        place: usize,
+        needs: &Needs,
+        traffic: &Traffic,
+        lines: &Lines,
+    ) -> Option<ChunkId> {
+        let Upstream { picked, ready, .. } = &mut self.upstreams[place];
+        while picked.pop_front_if(|chunk| needs.stride() == 1 || !ready.contains(*chunk)).is_some() {}
+        let from = &self.upstreams[place];
         let (feed, now) = (from.feed, lines.now);
         if from.ready.is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
@@ -390,9 +411,14 @@ impl Downloader {
         {
             return None;
         }
-        let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
-        let picker = self.picker(from, needs, traffic, lines);
-        let chunk = picker.pick(from, needs.first.iter().chain(urgent))?;
+        if from.picked.is_empty() {
+            let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
+            let picker = self.picker(from, needs, traffic, lines);
+            self.upstreams[place].picked =
+                picker.pick(from, needs.first.iter().chain(urgent), needs.stride());
+        }
+        let from = &self.upstreams[place];
+        let chunk = *from.picked.front()?;
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
             self.urgency.can_wait(chunk) && from.window.len() > 1 && !from.window.has_room(-1.0, now);

@@ -13,6 +13,8 @@ use crate::{
 
 /// Chains' own delays put a node up to this share of a load behind another, or this many chunks.
 const LEVEL: (u32, u32) = (64, 8);
+/// A load chooses what to fetch about so many times at most, however many chunks it has.
+const CHOICES: u32 = 2048;
 
 pub struct Needs {
     pub manifest: Arc<Manifest>,
@@ -52,6 +54,11 @@ impl Needs {
     /// How many chunks the load has, held or not.
     pub fn size(&self) -> u32 {
         self.part.len(self.manifest.chunk_count())
+    }
+
+    /// How many chunks are chosen at once. A choice costs more with the size of the version, so it must last longer too.
+    pub fn stride(&self) -> usize {
+        (self.size() / CHOICES).max(1) as usize
     }
 
     pub fn lacks(&self, chunk: ChunkId) -> bool {

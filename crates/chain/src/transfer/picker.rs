@@ -1,5 +1,7 @@
 //! Which of an upstream's chunks to ask for next.
 
+use std::collections::VecDeque;
+
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::upstream::Upstream;
@@ -18,12 +20,13 @@ pub enum Picker {
 }
 
 impl Picker {
-    /// Narrows the ready chunks by each preference in turn, skipping any that would leave none.
+    /// Narrows the ready chunks by each preference in turn, skipping any that would leave none. Returns up to `count`.
     pub fn pick<'a>(
         self,
         from: &Upstream,
         preferences: impl Iterator<Item = &'a ChunkSet>,
-    ) -> Option<ChunkId> {
+        count: usize,
+    ) -> VecDeque<ChunkId> {
         let mut narrowed: Option<ChunkSet> = None;
         for preferred in preferences {
             let candidates = narrowed.as_ref().unwrap_or(&from.ready);
@@ -32,14 +35,19 @@ impl Picker {
             }
         }
         let candidates = narrowed.as_ref().unwrap_or(&from.ready);
-        let overlap = |batch: &ChunkSet| (!batch.is_disjoint(candidates)).then(|| batch.common(candidates));
-        match self {
-            Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
-            Self::Random(lot) => candidates.select((lot % candidates.len().max(1)) as u32),
-            Self::Lowest => candidates.min(),
-            Self::Highest => candidates.max(),
-            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
-        }
+        let overlap = |batch: &ChunkSet| Some(batch.common(candidates)).filter(|it| !it.is_empty());
+        let (batch, is_reversed) = match self {
+            Self::Random(lot) => {
+                let first = candidates.select((lot % candidates.len().max(1)) as u32).unwrap_or(0);
+                return candidates.range(first..).take(count).collect();
+            }
+            Self::Oldest => (from.batches().find_map(overlap), false),
+            Self::Newest => (from.batches().rev().find_map(overlap), true),
+            Self::Lowest => (None, false),
+            Self::Highest => (None, true),
+        };
+        let chunks = batch.as_ref().unwrap_or(candidates).iter();
+        if is_reversed { chunks.rev().take(count).collect() } else { chunks.take(count).collect() }
     }
 }
 
@@ -65,12 +73,12 @@ mod tests {
     #[test]
     fn each_picker_starts_at_its_own_end() {
         let pickers = [Picker::Oldest, Picker::Lowest, Picker::Newest, Picker::Highest, Picker::Random(37)];
-        assert_eq!(pickers.map(|picker| picker.pick(&upstream(), [].iter()).unwrap()), [20, 0, 19, 29, 7]);
+        assert_eq!(pickers.map(|picker| picker.pick(&upstream(), [].iter(), 1)[0]), [20, 0, 19, 29, 7]);
     }
 
     #[test]
     fn a_preference_that_cannot_be_met_is_skipped() {
         let preferences = [(40..50).collect(), (5..15).collect(), (20..30).collect(), (12..25).collect()];
-        assert_eq!(Picker::Oldest.pick(&upstream(), preferences.iter()), Some(12));
+        assert_eq!(Picker::Oldest.pick(&upstream(), preferences.iter(), 9), [12, 13, 14]);
     }
 }

@@ -65,6 +65,8 @@ pub struct Upstream {
     offered: ChunkSet,
     /// Offered, wanted, and ours to take from here.
     pub ready: ChunkSet,
+    /// Those of them that are to be asked for next. Some may have been withdrawn since.
+    pub picked: VecDeque<ChunkId>,
     /// Its offers, oldest first, a tick's worth to a batch.
     batches: VecDeque<(Time, ChunkSet)>,
     /// The chunks that it has yet to load. `None` if it is not loading.
@@ -107,6 +109,7 @@ impl Upstream {
             shunned_until: Time::ZERO,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
+            picked: VecDeque::new(),
             batches: VecDeque::new(),
             left: None,
             window: Window::default(),
@@ -159,6 +162,7 @@ impl Upstream {
         self.offered.add_all(&chunks);
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);
+        self.ready.prepare_for_churn();
         match self.batches.back_mut() {
             Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
             _ => {
@@ -209,7 +213,9 @@ impl Upstream {
             && traffic.should_rest
             && self.window.is_sluggish()
             && self.window.bytes() >= traffic.in_flight as f64;
-        self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
+        // Most are spent from one end or the other, and a node that is far behind has hundreds.
+        while self.batches.pop_front_if(|(_, batch)| batch.is_disjoint(&self.ready)).is_some() {}
+        while self.batches.pop_back_if(|(_, batch)| batch.is_disjoint(&self.ready)).is_some() {}
         let is_busy = !self.window.is_empty() || self.drain.is_on() || self.has_fallen();
         // The last chunks count too, once they are late.
         let is_late = self.window.oldest().is_some_and(|(_, asked)| asked + IDLE_BEAT < lines.now)
@@ -355,6 +361,7 @@ impl Upstream {
         self.bound_batches();
         self.batches.push_front((Time::ZERO, ready.without(&self.ready).clone()));
         self.ready = ready;
+        self.ready.prepare_for_churn();
     }
 
     /// The same for one chunk that is wanted again. A thousand upstreams may each fail one at once.

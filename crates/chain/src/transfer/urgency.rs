@@ -21,6 +21,8 @@ use crate::{
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
+/// Bounds each of them. It is more than any link carries before the next word comes.
+const MAX_RUNS: usize = 2048;
 /// A node that trails another by one part in this many of the version has been away, and not just kept waiting.
 pub const FAR_BEHIND: u32 = 10;
 /// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
@@ -87,7 +89,7 @@ impl Urgency {
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
-        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: chunks.common(&awaited) });
+        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: shorten(chunks.common(&awaited)) });
         lacks.filter(|lack| !lack.chunks.is_empty()).collect()
     }
 
@@ -109,6 +111,16 @@ impl Urgency {
     pub fn can_wait(&self, chunk: ChunkId) -> bool {
         self.is_giving_way() && !self.lacks().any(|lack| lack.contains(chunk))
     }
+}
+
+/// Keeps the first runs, and the last, which is what has yet to be read.
+fn shorten(mut chunks: ChunkSet) -> ChunkSet {
+    let mut runs = chunks.iter();
+    let first_cut = std::iter::from_fn(|| runs.next_range()).nth(MAX_RUNS);
+    if let Some((first_cut, last)) = first_cut.zip(runs.next_range_back()) {
+        chunks.remove_range(first_cut.start()..last.start());
+    }
+    chunks
 }
 
 #[cfg(test)]
@@ -152,6 +164,12 @@ mod tests {
             urgency.pass_on(left, || ChunkSet::all(200), &needs).iter().any(|it| it.chunks.contains(100))
         };
         assert_eq!([130, 190].map(is_asked), [false, true]);
+    }
+
+    #[test]
+    fn a_ragged_lack_keeps_its_lowest_chunks_and_what_is_yet_to_be_read() {
+        let ragged = |runs: u32| ChunkSet::from_iter((0..runs * 2).step_by(2).chain(100_000..150_000));
+        assert_eq!([9, 40_000].map(|runs| shorten(ragged(runs))), [ragged(9), ragged(MAX_RUNS as u32)]);
     }
 
     #[test]

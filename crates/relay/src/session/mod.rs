@@ -52,6 +52,9 @@ const CHORE_TICKS: u32 = 4;
 const PROMPT_SESSIONS: usize = 32;
 /// A server has a model and a few adapters.
 const FEW_SESSIONS: usize = 4;
+/// A load of so many chunks may get ten in a millisecond, and rests that long after each turn to take them together.
+const MANY_CHUNKS: u32 = 1 << 14;
+const GATHERING: Duration = Duration::from_millis(1);
 /// More than the planner of a rack has.
 const MANY_LINES: usize = 48;
 
@@ -231,6 +234,9 @@ impl Session {
     /// A turn costs as much as there are followers, however little they have said. So where many versions share the
     /// thread, one with many lines lets its news add up.
     fn rest_after(&self, work: Duration) -> Option<Duration> {
+        if self.status.loading && self.manifest.as_ref().is_some_and(|it| it.chunk_count() > MANY_CHUNKS) {
+            return (!self.lines.hearing.is_behind).then_some(GATHERING);
+        }
         let is_costly = self.lines.len() > MANY_LINES && work > Duration::from_micros(200);
         (is_costly && !self.lines.hearing.is_behind && self.context.sessions.lock().len() > FEW_SESSIONS)
             .then(|| (work * 16).min(Node::TICK / 2))
