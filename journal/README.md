@@ -35,6 +35,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [encrypting-by-default](encrypting-by-default.md): TLS bound to the secret, in one round trip; and how protocol 9 refuses 8.
 - [who-must-answer](who-must-answer.md): One rule for who a fleet command must reach, and an id for each fleet.
 - [large-fleets](large-fleets.md): Shares, labels, and the record of loads that explains a slow restart.
+- [canvass](canvass.md): A load asks every agent that it knows before it fails.
 - [errands](errands.md): A lender is told only a version and a chunk's number.
 - [fleet-commands](fleet-commands.md): `evict` and `pin` go straight to each node, once, and are stored nowhere.
 - [rollouts](rollouts.md): A rollout is one key, and a node's plan is a pure function of the keys.
@@ -43,6 +44,9 @@ The code and its reviews were written by language models. A *separate review* is
 
 - [coding](coding.md): We wrote our own codec for weights.
 - [hop-sealed-once](hop-sealed-once.md): A relay sends on the ciphertext that it received.
+- [several-links](several-links.md): Chunks spread over several network cards, and two sockets.
+- [rdma](rdma.md): The cards copy chunks, and the cores only verify them.
+- [last-hop](last-hop.md): From the RAM tier into a GPU; our own loader is kept as a patch.
 - [storage-into-the-tier](storage-into-the-tier.md): Storage's bytes reach the tier in the hash's own pass.
 - [restarting-without-hashing](restarting-without-hashing.md): A restarted agent skips files that were verified while immutable.
 - [line-rate](line-rate.md): What it takes to receive, verify and forward 7.1 GB/s.
@@ -73,6 +77,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [split](split.md): A vLLM rank rehearses its load on zeros, and is given memory in which nothing else is mapped.
 - [parts-on-a-node](parts-on-a-node.md): A part is an unfinished replica that is charged only for what was asked of it.
 - [fitting-a-set](fitting-a-set.md): One calculation places one version or several, and all are reserved at once.
+- [memory-limits](memory-limits.md): The agent keeps to its memory limit, and to a small tmpfs.
 - [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.
 - [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.
 - [restoring-from-peers](restoring-from-peers.md): After a reboot, the disk may race the links.
@@ -97,6 +102,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [logins](logins.md): A store chooses one login, and never falls back.
 - [long-publishes](long-publishes.md): A long `publish` waits out an outage, and stops for what will not pass.
 - [sources](sources.md): Models may stay on a hub or in an OCI registry.
+- [first-run](first-run.md): From a hub's name to a running command, with no store or agent.
 - [installing](installing.md): The wheel, the Helm chart and `doctor`.
 - [kubernetes](kubernetes.md): A model as a volume that outlives every pod of ours, and what a real kubelet found in the chart.
 
@@ -121,6 +127,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [cost-of-the-gate-and-encryption](cost-of-the-gate-and-encryption.md): What they cost 400 and 1,008 nodes on one machine.
 - [limits-of-0.2.0](limits-of-0.2.0.md): The runs behind the manual's known limits.
 - [fixes-in-0.2.0](fixes-in-0.2.0.md): All that the first release fixed.
+- [releases-in-full](releases-in-full.md): Each change in 0.2.0 and 0.3.0, and the upgrade steps from development builds.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.
 - [own-checker-after-the-fixes](own-checker-after-the-fixes.md): Every stretch of that checker after 130 fixes, and where it had lost its reach.
 - [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
@@ -140,7 +147,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [gc-vanished-nodes](gc-vanished-nodes.md): Uses are copied to the registry, so a vanished node holds up nothing.
 - [gc-after-a-kill-or-restart](gc-after-a-kill-or-restart.md): What `gc` lists, and what a kill or restart leaves.
 - [leases-by-ancestry](leases-by-ancestry.md): A keeper is the command's parent, so no lease rests on a search.
-- [holding-the-device](holding-the-device.md): Only a reader that can hold the gate's device starts early.
+- [holding-the-device](holding-the-device.md): A reader holds the gate's device, so no call fails when that dies.
 - [immutable-from-the-first-reader](immutable-from-the-first-reader.md): A wrong byte is prevented, and not found afterwards.
 - [real-room](real-room.md): The disk tier goes by its file system's room.
 - [verified-names](verified-names.md): A name is verified once, before its load is admitted.
