@@ -102,3 +102,32 @@ against 16.51, 16.52 and 16.49 s.
 
 Simulated at true size, with 400 nodes and 64 MiB chunks (`chainload-sim restart --coded-size`): 52.4 s for random bytes, 44.8 s for
 FP8, and 36.6 to 36.7 s for BF16 over three seeds. The simulator charges no CPU for coding. [Sizing](../docs/sizing.md) has later figures that do, also for 10,000 nodes.
+
+## The rules in 0.4.0
+
+### On the wire
+
+- **A link codes unless that would slow it.** A receiver of a fast link whose cores are all busy asks for chunks as they are. On an encrypted link it asks for a quick coding instead,
+  which leaves 0.75 of BF16, costs about as much as a copy, and spares the cipher and the sockets a quarter of their work. `--coding false` turns coding off for an agent's links.
+- **What will not shrink is sent as it is.** The sender judges a chunk by up to four samples of 4 KiB.
+- **On a fast link, a chunk is coded once, and [sealed once](../docs/concepts/security.md#chunks-that-are-sealed-once).** A relay decodes it and checks it against its digest, and only then sends on what it received from a peer or a pack.
+  It keeps the latest chunks for that, in at most 640 MiB, and only while a follower is asking for them. It codes again from its own copy for a follower that is
+  further behind, for a second or a slow one, and if a chunk that would shrink came bare. A relay with CPU to spare also turns a quick coding into the full one, if its follower wants that.
+- **Other buffers are small.** An agent has at most 40 MiB for coding, and about 1 MiB for each fast stream.
+- **Storage sends raw bytes** to the heads, unless the version has a [pack](../docs/reference/stores.md#packs). To fill 100 Gb/s links with raw BF16 it must give 18.7 GB/s in all, and
+  `--max-storage-rate` must allow that: it counts raw bytes, even of a pack. `--max-send-rate` counts bytes on the wire.
+
+`chainload status` and the [metrics](../docs/reference/metrics.md) show bytes on the wire beside bytes delivered.
+
+### On disk
+
+A coded chunk lies at its raw offset, with a hole after it, so a restart reads only the coded bytes. A version needs room for its raw
+size while it is being written, and is then charged for what it takes. If chunks of it rot, or were lost in a power cut, that room is
+reserved again before they are rewritten. Copies that were written raw are read as before. A build from before coding takes coded chunks for rot,
+and fetches them again.
+
+### Processors
+
+The codec chooses AVX-512 (with VBMI2), AVX2, NEON or plain Rust at run time. All write the same bytes, which the tests
+check for each that the machine has. `scripts/test-arm` runs them for ARM64 under emulation, where an agent also exchanges models with one on x86-64; its speed there is unmeasured.
+[The journal](coding.md) has the rivals and the measurements.

@@ -45,3 +45,21 @@ An outside check ran real ninja on our copy, and it built 4 of 4 steps again, wh
 The copy used to begin once the model was ready, so all of it was waited for. It now begins when the cache arrives, eight files at a time. If it has ended before the model is ready, there is
 no wait and no second look at the model, which narrowed [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md) to caches that are late. A copy that is late was first dropped (H39b), and then waited for (H39c).
 Since `run` stays, there is a third way: it goes on beside the command, and adds only what is not there, since the engine may be writing too.
+
+## Rare cases in 0.4.0
+
+Use the same places on every server, since compiled files may mention them. Files that are already there stay, unless the cache has one of that name.
+The copy follows no link that another user could have made. Its files get the times and execute bits that they had when they were published, so ninja and make
+build nothing again. Those come from the store: a cache that was published in place in a bucket, or before 0.3.0, has none, and while the store is down `run` warns and does without,
+after half of `--compile-cache-wait` at most. A file that is already there with the same bytes then keeps its own.
+
+Caches are loaded and copied while the model loads, and a model that is ready waits 10 s for them at most (`--compile-cache-wait`). One that is unknown, does not fit,
+or has not arrived by then costs a warning and the compiling. One that is still being copied follows while the command runs, and then replaces no file.
+A process called `cache-copier` makes each copy. If the command ends first, that is given up, so give a longer wait to a `run` whose only job is to copy.
+After such a wait the agent checks the model again. If it has gone or is slow, `run` hashes the model itself, and starts without it.
+A cache has space only while the model has, so it never keeps the model from its room. A stale one has another key, so vLLM ignores it.
+
+vLLM's key includes the model's path, which is [the same on every node](../docs/concepts/tiers.md#the-path-of-a-version) but names the version. Under
+`--early`, the plug-in puts a digest of the architecture in its place: the settings, the code, and the tensors' names, types
+and shapes. So today's cache serves tomorrow's weights. Build the cache under `--early` too, or its key will differ. The
+plug-in keeps the path if weights may be folded into the compiled code (Inductor's `freezing` or `max_autotune`).

@@ -156,3 +156,28 @@ The notes took eight times the memory that they needed, since their index still 
 What is left is rare:
 
 - In a tier with no room for a second copy of such a file, it may not be mended until its readers have ended, and they are told to. We saw that under binds.
+
+## Rare cases in 0.4.0
+
+Each mount has two small processes called `model-gate`. They outlive the agent, and end with the version's last reader, or when its tier is deleted.
+Give `du` and `find` their `-x` and `-xdev` when you measure a tier, or they count a gated version twice.
+
+A thread that waits in `open` runs no signal handler until its file is there. A signal that kills it takes effect at once.
+A gate that is stopped holds up the readers inside it until it runs again. Our clients' waits keep their timeouts.
+A new `run --early` gives up on it after 5 s, and waits for the whole version. No gate, stopped or dead, opens a file that the agent has withdrawn for mending.
+
+| | Linux 6.9 and later | older kernels, user namespaces, and `--gate binds` |
+| --- | --- | --- |
+| An open file is | passed through to the tier's | the tier's, bind-mounted |
+| `cp` of a late file | waits, and copies it | waits, and fails with "replaced while being copied" |
+| A sandbox with private mounts, started by the command | maps the tier's pages | reads late files through the gate, and the kernel caches a second copy |
+| Files in a version | no limit | at most 8,192 |
+| The gate's serving process is killed | readers notice nothing | `run` kills its command, and exits with 1 |
+| Both its processes are killed, or it is unmounted | `run` kills its command, and exits with 1 | the same |
+
+Once paths lead past a gate, **its death kills every process that is still inside it, and no other.** A process is inside if it entered before the version
+was whole, and still has its working directory there, a folder open, or a private bind mount such as `docker run -v {}:/model` makes. Add `:rslave` to that volume,
+and the container leaves the gate once the version is whole.
+
+`run` kills all that its user may before it lets go of the device, also those that it did not start, such as a container or your own shell. So does the Rust client, and Python's while files are late. The agent orders that too, and logs it.
+So leave a dead gate for the agent to unmount.

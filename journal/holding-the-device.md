@@ -75,3 +75,9 @@ At first a reader took the device from the gate with `pidfd_getfd`, as only root
 That takes two events. The guard is in the cgroup of the volume's own pod, which neither the deletion of our pods nor an OOM kill of their cgroups reaches.
 A Rust client that is `checking_itself` holds no device, since nothing would end its waits, and must ask `check` before it trusts what it saw.
 A program that passes only the lease's descriptor to a child must outlive that child. A process with no lease has no promise, though one that is inside a dead gate is still killed.
+
+## As the manual put it
+
+The kernel fails a dead gate's calls once nobody has its `/dev/fuse` open, and programs take that for an absent file. So `run`, our Python and Rust clients and volumes
+hold a copy of that device, and calls wait until the reader has been killed. The command of `run`, and what a Python reader starts, inherit the copy in a form that
+they cannot use. So calls still wait if our own processes are killed too, and the agent then kills those readers.

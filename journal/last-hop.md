@@ -52,3 +52,14 @@ Only on a CPU, behind a stand-in driver that delays each copy until it is waited
 2. The goals are 1.15 times InstantTensor's speed on a tenth of its CPU when registered, level with it when staged, and 40 GB/s for one rank of eight.
 3. If staging falls short, suspect the interpreter's lock, and try a larger `STEP_BYTES`. Column slices are gathered by `cuMemcpy2D` from host to host, which may take a lock in the driver.
 4. Fill in the guide's last section, and mend the pages that say that nothing has run on a GPU.
+
+## Published figures for vLLM's loaders
+
+These are from InstantTensor's own benchmark, from a tmpfs into H200s.
+
+| vLLM's `--load-format` | one GPU | eight GPUs | under `--early` |
+| --- | --: | --: | --- |
+| the default | 4.8 GB/s | 30.5 GB/s | takes each shard as it lands |
+| `instanttensor` | 48.5 GB/s | 56.9 GB/s | starts when the last shard has landed |
+| `runai_streamer` | 7.4 GB/s | 8.6 GB/s | the same |
+| `fastsafetensors` | 3.7 GB/s | 10.9 GB/s | the same |

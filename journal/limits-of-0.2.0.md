@@ -47,3 +47,18 @@ That is a breach of [promise 10](../docs/promises.md). No test shows it, since i
   With all three sharing 32 cores, it relayed 6.8 and 7.0 GB/s, and 5.1 without coding.
 - **10,000 nodes** in whole racks were serving after **127 s**, simulated once at the last row's rate. That is with chunks of 256 MiB, which overstates it,
   since each of the 625 racks adds a chunk's time or more. With them 400 nodes take 94 s, and with 64 MiB 93 s. Smaller chunks did not finish in 50 minutes.
+
+## Rarer slow cases, as of 0.4.0
+
+| when | expect |
+| --- | --- |
+| Every link is 400 to 700 ms late each way. | A load takes 9 to 17 floors, and a healthy node can be taken for a failed one. |
+| The uplink of the rack that plans loses 30% of its packets. | Other racks take [1.3 floors](one-control-plane.md#on-a-machine-of-its-own). |
+| Every agent stops for seconds at a time, two sevenths of the time in all. | A load takes 2.4 to 3 floors, and reads up to 1.4 copies. |
+| A fleet of 17 domains or more loses its planner, within five minutes of loading three versions at once. | Loads wait 3 to 4 s longer than in a smaller fleet. |
+| Dozens of servers each want different, scattered chunks that overlap at random. | With 64, a load takes about 2 floors, and links take in 1.4 to 1.7 times what is wanted. A few reads of storage time out, and are made again. Stages and experts did not do this. |
+| The only holder is at half speed. | Most loads take 1.2 floors, and the slowest 1.8. |
+| Peers cannot dial a machine. | Its rack takes up to a fifth longer. |
+| Early loads trickle into racks with thin uplinks. | They take about 1.45 floors. |
+| The link is faster than the agents. | A load now and then still codes some chunks, and takes a quarter to a half longer. |
+| A domain is cut off. | Fleet commands wait 5 s, and a listing 2 s for every 256 silent nodes, if that is more. It exits with 1 if any node takes over 2 s to answer. |

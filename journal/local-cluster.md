@@ -2,7 +2,7 @@
 
 The demo must run for anyone, and tests in any CI, so kernel shaping and network namespaces were out. Agents in one
 process were out too: they cannot be frozen or killed, and share no memory by file. So agents are real processes, and
-the network is a proxy in front of each. `docs/start/local-cluster.md` lists what that gets wrong.
+the network is a proxy in front of each. `testing/lab/README.md` lists what that gets wrong.
 
 **Who is calling.** All of 127.0.0.0/8 is loopback. Each node has addresses of its own and calls from one of them,
 so a proxy knows both ends and can charge the right links, and storage knows who read each range.

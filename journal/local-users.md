@@ -117,3 +117,35 @@ Rare cases and exact figures that [the manual](../docs/guides/operating.md) leav
 Run servers as another user than the agent, and not as root: they can then read cached files but not alter them.
 Only those who may write to the socket can read them. The agent sees a client's primary group, and those that the agent's own group database lists
 for its user, so in a container make the admin group the primary one.
+
+## Rare cases in 0.4.0
+
+**Ports.** If another user has taken its port, the agent warns, and listens on and advertises another. If every port is taken, it serves its own
+readers, and peers once its port is free. It serves metrics once their port is free.
+
+**Who answers.** A client asks the kernel which user listens on the socket. It believes root, its own user, and a user
+who can only be there by their leave, such as the owner of `/run/chainload`. It refuses anyone else, with exit
+code 77, unless `CHAINLOAD_AGENT_UID` has that user's number. A user namespace shows all the users that it does not map as one, 65534.
+What has that owner is not believed in a shared folder, such as `/tmp`.
+
+**The gate.** `chainload gate` serves only root and its `--user`. For them it mounts read-only, and only on folders that they own in a `chainload-*` folder of
+their own. It reaches files with their rights, and makes only their files on a tmpfs immutable. Keep its socket from readers that are root.
+At their word it kills the processes that are inside one of their gates, which the agent asks for once that gate has died.
+It reads nothing from the network. `chainload-TIER/` decides who may enter a gate.
+Whoever may enter can have the gate's device put in an io_uring of their own, which the gate has first restricted so that it can only keep the device or let go of it.
+A holder that will not let go [delays the end of a dead gate](holding-the-device.md#any-user-may-hold-it) by seconds.
+
+The agent needs one inotify instance, a watch for each folder of a model, and one for each file that it is filling. It keeps up to 2,048 more on finished files. If it cannot get them it warns, and hashes
+each file when its last chunk lands, and again for each reader. `--early` still works.
+
+If someone has taken the default tier, `/dev/shm/chainload`, the agent uses `/dev/shm/chainload.home-*`. It works in its tiers through open handles, and never writes through a link. A file has no name in a model's directory until every chunk of it has been verified. Agents with no secret, on loopback, share one that the first makes in `/dev/shm/chainload`.
+
+## The socket's limits in 0.4.0
+
+The agent closes a connection that it has waited on for 30 s. It keeps 512 connections at once. To take another, it closes
+one of the user who has the most: the one that has been silent the longest, or else the newest. Begin again, as after a restart.
+It also closes one that sends a request of over 64 KiB while 64 others have.
+One user's requests get at most half of the agent's thread, and its loads may ask for up to 256 extra versions (`--with`) between them.
+It may ask for 128 versions at once whose manifests the node lacks, and then for ten a second.
+Each range in `/etc/subuid` is one user. All users but root and the agent's own together get three quarters of the thread, and four users' share of such versions.
+Past any of these limits, its requests wait for each other.

@@ -54,3 +54,22 @@ Seconds from launching a real `vllm serve` to its first token, in turns, with a 
 The watcher stays apart from the lease's keeper: the keeper is no child of the reader and lives as long as the lease, while the watcher ends with the load.
 Where `/proc` has no `wchan`, native code waits for a failed load for ever. When a gate dies, its reader may run on for a moment before the watcher kills it.
 The test of a nested `run` had been retired with the patches, though its behaviour stays. It is back.
+
+## Rare cases in 0.4.0
+
+`open` starts a small idle process, which holds the lease until you close the model or your process ends, whatever that closes or execs.
+If a file is written or rots meanwhile, it says so and ends your process, its forks and all that it has started since `open`: SIGTERM, and SIGKILL 10 s later. If you handle SIGTERM, Python exits with 65.
+To go on instead, pass `end_if_spoilt=False`, and call `model.check()` before you trust what you have read; it raises `Spoilt`. A program that embeds Python, and has no interpreter installed with it, gets a warning and must do the same.
+A child made by `fork` or `os.system` shares the lease. One that `subprocess` starts has none of its own: if it may outlast your process
+or `close`, give it `pass_fds=[model.fileno()]`, or let it `open` the model itself. `open` sets `$_CHAINLOAD_READERS` only to know whom to end. A copy of a `Model`, such as a worker is sent, holds no lease.
+
+Without a gate, a late file would look absent beside any path that other code was given. So the path from `wait_for` is of that waiting kind too.
+To read early there, use the paths' own methods, `model.read` or `model.tensors`.
+
+The `timeout` of `open` bounds the whole load. Once it has passed, a wait for a late file ends as for a failed load, unless it has a `timeout` of its own.
+
+`except Exception` does not catch `WeightsLost`, because engines would carry on without the file. For the same reason a live gate gives no error for a late file.
+Instead, a small process watches yours for as long as its path leads through a gate. It kills yours, its workers and its forks, even one that has become a daemon, with the cause on standard error,
+if one of them waits for a load that has failed, or if the gate dies.
+
+`on_progress` skips old reports if it is slow.

@@ -86,3 +86,17 @@ the first and the last limit had both cures. On the busy machine, 150 racks took
 - The first node of the first rack plans for the fleet, and is everyone's first choice for the manifest. Its rack was the slowest, or nearly, in the last three runs,
   and once another rack waited 5 s for the manifest. We suspect its upload, and have not shown it.
 - While racks are still arriving, the whole fleet runs at about half speed.
+
+## What each step saved, up to 0.3.0
+
+For 640 GB on 400 servers, with an engine that takes SGLang's published times. No GPU was involved.
+
+| step, added to those above | serving after | how we know |
+| --- | --: | --- |
+| `run`, then an engine that compiles its kernels | 160 s | the next row, plus a published 23 s |
+| `--compile-cache` | 137 s | measured, with a stand-in engine |
+| `--early` | 112 s | measured once; the median server took 97 s |
+| BF16 weights, which [travel coded](../docs/concepts/coding.md) | 91 s | [measured](../docs/benchmarks.md#until-serving); 0.2.0 took 85 s |
+
+Those are the slowest of 400 real agents. The engine alone takes 82 s. The rows above the last, and the picture, are from before
+[the rules for slow nodes were made patient](patience.md).

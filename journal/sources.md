@@ -53,3 +53,30 @@ An index file in the store would have served HTTP stores too, but could not have
   `https://` addresses, and reports the bare 401 here.
 
 Nothing here has met the real hub or a public registry.
+
+## Rare cases in 0.4.0
+
+- **`publish` reads every byte of the chosen files once**, because a version needs a hash for each chunk and a source has
+  only one for each file. It stores none of them, and holds about 256 MiB at a time. It verifies the source's own
+  checksums on the way. An archive is read whole unless `--exclude` names its layer, since only its checksum vouches for its list of files, and the first chunk of a safetensors file is read
+  a second time, for its header. The [check for an unfinished checkpoint](../docs/reference/stores.md#unfinished-checkpoints) also reads each index, and the ends of each weights file.
+- **A cold fleet then reads about one more copy**, in ranges, as it would from the store. Agents need the same
+  variables and logins as `publish`, and `--sources` to use a login. An agent without them still loads, from its peers.
+- `publish` asks for one byte with no login. If that is refused, the manifest is [yours alone, and a bucket refuses it](../docs/concepts/security.md#manifests), unless you give `--manifests-guarded`.
+- Each agent that reads asks the source where a file is once, and again only when the link has expired.
+- When a source answers 429, that process sends it nothing more for as long as `Retry-After` or `RateLimit` asks.
+  `publish` waits for up to ten minutes at a time. An agent leaves the reading to others meanwhile.
+
+Paths count from the image's root, with or without a leading slash. An image is refused unless each chosen file ends up in its tree as we took it:
+no later layer may replace or delete it or its folder, and none may write it through a link. A path may have 4,096 bytes, and no `..`.
+
+A layer's first bytes count as well as its labels, so an archive is never published as one file by accident. A tar with
+another kind of name, such as `model.nemo`, is refused as unclear. So is a tar with a sparse file, or with a `.wh.` entry that deletes one,
+and a file that has two names. A config that has a title counts as a layer. An index stands for its image if it has only one.
+A gzipped file that is named as one and holds no tar, such as `vocab.txt.gz`, stays as it is; we cannot look inside other compressions. Any layer
+whose media type ends in `.raw` stays as it is too.
+
+If two names took different files from one URL, the error gives both versions. A load that has waited 10 s for a source looks for a copy in the store. A credential helper that is silent for 20 s is killed, and tried again.
+
+The tests use Debian's `docker-registry`, with and without a password, and put a front before it that hands out
+tokens, redirects to a CDN and limits rates. No public registry, no registry with TLS and no real credential helper has been tried.

@@ -43,3 +43,13 @@ A record cannot be rebuilt so, which is why two such users need two names.
 
 **A private record is not damage.** `versions` and `gc` pass over it. It may name any folder, so `gc` then calls none unneeded and deletes no upload.
 The tests are in `python/tests/sources/test_shared_stores.py`.
+
+## Rare cases in 0.4.0
+
+An ACL cannot name one who enters the folder by one group and reads the files by another, or as their owner. `publish` warns of those, who cannot load without the flag.
+If `.chainload/` is on a mount that keeps no modes, a private model needs the flag too.
+A version that lies in several places is described to the readers of any of them. Users who cannot read each other's copies publish them under different names. After opening its files to more readers, publish again.
+`versions` and `gc` leave out, with a warning, the versions in a directory that you may not read, and exit with 77 if you give the name of one. Such a version may lie in any folder, so `gc` then lists none as unneeded, and exits with 77 where it would delete an upload.
+An entry keeps the readers that it has, so `chmod` those that an earlier release wrote. Names, tags and digests are visible to whoever can list `.chainload/`.
+
+For a pack or a delta, a file behind an ACL that shuts anyone out counts as its owner's alone, whatever the group or the default ACL of `.chainload/`.

@@ -264,3 +264,7 @@ While a disk hangs, stop the agent with SIGTERM. One that is killed keeps its po
 Before Linux 5.9 it keeps its locks too, and no other can start.
 
 A copy stays open for writing until it is synced, so the disk cannot be remounted read-only while a load is stalled part-way.
+
+## Adding a real accelerator
+
+Chunks reach the top tier through the [`Device` trait](../crates/cache/src/tiers/device.rs). Readers and peers reach them by path, so a device must present them as files, or add a way to pass its own handles.

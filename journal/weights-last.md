@@ -127,3 +127,14 @@ These are left:
 An outside check holds back an embedder's last layer, and starts vLLM early without the plug-in. It gave the right embedding in two of four runs, and no answer in 300 s in the others.
 We have the log of one of those. While the read of that one file hung, the agent read no other weights for four minutes, until it read without a grant.
 Six tries with files of the same sizes and no engine did not repeat it.
+
+## Rare cases in 0.4.0
+
+The plain order is kept too if the weights have all arrived by the time they are needed, or if the choice would have to wait for a file.
+That is a shard whose header the manifest lacks, or a small file that is named like weights, other than a trainer's state. To keep that order everywhere, set `CHAINLOAD_WEIGHTS_LAST=off`.
+
+That small version in the store is the record, and its `proof.json` describes the engine. Your servers need no new setting: each asks its agent for the record
+as it starts. If the store does not answer in 2 s, or the weights all arrive first, it keeps the plain order. On one node, tensor-parallel ranks share one answer.
+Other ranks ask for themselves, and if their answers differ, that costs only time.
+
+- If the transfer ends during the warm-up, all of the load comes after the warm-up. It then costs about half a millisecond more for each tensor than a plain load, which matters for a model with tens of thousands of tensors.

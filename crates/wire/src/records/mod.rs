@@ -6,7 +6,7 @@
 //!
 //! This is the record protection of TLS 1.3 (RFC 8446, sections 5.2 to 5.5 and 7.2), with keys that the handshake exports.
 //! It is done here because rustls copies each byte several times. Here the cipher reads from the writer's memory, and writes
-//! to the reader's. `docs/concepts/security.md` gives the whole construction.
+//! to the reader's. `docs/reference/encryption.md` gives the whole construction.
 
 mod cipher;
 mod opener;

@@ -98,7 +98,7 @@ fn an_empty_or_oversized_record_is_refused_by_its_header() {
     }
 }
 
-/// The expected bytes are from a second implementation, in Python, of RFC 10032 and of the description in `docs/concepts/security.md`.
+/// The expected bytes are from a second implementation, in Python, of RFC 10032 and of the description in `docs/reference/encryption.md`.
 #[test]
 fn records_are_as_documented_before_and_after_the_key_changes() {
     let short = [
