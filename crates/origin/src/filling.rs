@@ -11,7 +11,7 @@ use std::{
 use chainload_cache::Slot;
 use chainload_chain::Outcome;
 use chainload_hop::Coding;
-use chainload_store::{Sink, Store, StoreError, Stretch};
+use chainload_store::{Run, Sink, Store, StoreError, Stretch};
 use chainload_transport::Job;
 
 /// Reads the job's chunk straight into its place in the cache, and verifies it there.
@@ -23,10 +23,20 @@ pub async fn fill(
     stretch: &Stretch,
     is_private: bool,
 ) -> Result<(), StoreError> {
+    fill_along(job, (store, None), stretch, is_private).await
+}
+
+/// The same, as one of a run.
+pub async fn fill_along(
+    job: &mut Job,
+    (store, run): (&Store, Option<Run>),
+    stretch: &Stretch,
+    is_private: bool,
+) -> Result<(), StoreError> {
     let Some(mut slot) = job.slot.take() else { return Ok(()) };
     let (failure, arrived) = (is_private.then(|| slot.make_private().err()).flatten(), job.arrived.clone());
     let (Filling { slot, failure, coding, .. }, mut outcome) = store
-        .read_into(stretch, Filling { slot, arrived, failure, coding: job.coding.take(), taken: 0 })
+        .read_along(run, stretch, Filling { slot, arrived, failure, coding: job.coding.take(), taken: 0 })
         .await;
     if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
         outcome = Err(StoreError::Changed(stretch.path.clone()));

@@ -14,7 +14,7 @@ use chainload_cache::BufferFor;
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::{Kept, threads};
 use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
-use chainload_store::{Location, Store, StoreError, Stretch};
+use chainload_store::{Location, Run, Store, StoreError, Stretch};
 use chainload_traffic::Count;
 use chainload_transport::{Job, allowance::Use};
 use parking_lot::Mutex;
@@ -24,7 +24,12 @@ use tokio::{
 };
 
 use crate::{
-    attempt::Attempt, crew::Crew, filling::fill, lending::borrower::Lenders, pack::Pack, storage::Storage,
+    attempt::Attempt,
+    crew::Crew,
+    filling::{fill, fill_along},
+    lending::borrower::Lenders,
+    pack::Pack,
+    storage::Storage,
     whereabouts::Whereabouts,
 };
 
@@ -83,7 +88,7 @@ struct Reader {
 }
 
 struct Thread {
-    reads: mpsc::UnboundedSender<Read>,
+    reads: mpsc::UnboundedSender<Vec<Read>>,
     queued_bytes: Arc<AtomicU64>,
 }
 
@@ -135,14 +140,22 @@ impl Origin {
     }
 
     pub fn read(&mut self, source: Source, file: String, job: Job) {
+        self.read_together(source, vec![(file, job)]);
+    }
+
+    /// Neighbours in our own storage share a request, and so land one after another.
+    pub fn read_together(&mut self, source: Source, jobs: Vec<(String, Job)>) {
         self.aborts.retain(|_, (_, abort)| !abort.is_closed());
-        let (sender, abort) = watch::channel(());
-        self.aborts.insert(job.id, (source, sender));
-        let (len, read) = (job.chunk.len.into(), Read { source, file, job, abort });
+        let len = jobs.iter().map(|(_, job)| u64::from(job.chunk.len)).sum::<u64>();
+        let reads = Vec::from_iter(jobs.into_iter().map(|(file, job)| {
+            let (sender, abort) = watch::channel(());
+            self.aborts.insert(job.id, (source, sender));
+            Read { source, file, job, abort }
+        }));
         self.threads.retain(|thread| !thread.reads.is_closed());
         if self.threads.is_empty() && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES {
             self.own.queued_bytes.fetch_add(len, Relaxed);
-            tokio::spawn(self.own.clone().carry_out(read));
+            self.own.begin(reads).for_each(|read| _ = tokio::spawn(read));
             return;
         }
         let queued = |thread: &Thread| thread.queued_bytes.load(Relaxed);
@@ -153,7 +166,7 @@ impl Origin {
         }
         if let Some(thread) = self.threads.iter().min_by_key(|thread| queued(thread)) {
             thread.queued_bytes.fetch_add(len, Relaxed);
-            _ = thread.reads.send(read);
+            _ = thread.reads.send(reads);
         }
     }
 }
@@ -174,8 +187,8 @@ impl Thread {
             let mut running = JoinSet::new();
             loop {
                 tokio::select! {
-                    read = queue.recv() => match read {
-                        Some(read) => _ = running.spawn(reader.clone().carry_out(read)),
+                    reads = queue.recv() => match reads {
+                        Some(reads) => reader.begin(reads).for_each(|read| _ = running.spawn(read)),
                         None => break,
                     },
                     Some(_) = running.join_next() => reader.load.crew.clock_in(),
@@ -189,15 +202,20 @@ impl Thread {
 }
 
 impl Reader {
-    async fn carry_out(self: Arc<Self>, Read { source, file, mut job, mut abort }: Read) {
+    fn begin(self: &Arc<Self>, reads: Vec<Read>) -> impl Iterator<Item = impl Future<Output = ()> + use<>> {
+        let run = (reads.len() > 1).then(|| self.store.begin_run());
+        reads.into_iter().map(move |read| self.clone().carry_out(read, run.clone()))
+    }
+
+    async fn carry_out(self: Arc<Self>, Read { source, file, mut job, mut abort }: Read, run: Option<Run>) {
         tokio::select! {
-            () = self.read(source, file, &mut job) => {}
+            () = self.read(source, file, &mut job, run) => {}
             Ok(()) = abort.changed() => {}
         }
         self.queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
     }
 
-    async fn read(&self, source: Source, file: String, job: &mut Job) {
+    async fn read(&self, source: Source, file: String, job: &mut Job, run: Option<Run>) {
         self.storage.traffic.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
         let _buffer = match job.needs_buffer() {
             true => Some(self.storage.buffers.take(BufferFor::Storage, job.chunk.len).await),
@@ -211,7 +229,7 @@ impl Reader {
             if let Err(error) = self.lenders.borrow(lender, &self.load.model, job, &self.storage).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
-        } else if let Err(failure) = self.read_own(&file, job).await {
+        } else if let Err(failure) = self.read_own(&file, job, run).await {
             self.load.setbacks.lock().note(job.id, failure.as_ref());
             let failure = failure.filter(|_| !self.load.is_over.load(Relaxed));
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
@@ -221,7 +239,7 @@ impl Reader {
         }
     }
 
-    async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
+    async fn read_own(&self, file: &str, job: &mut Job, mut run: Option<Run>) -> Result<(), Option<Failure>> {
         let _room =
             self.storage.caller.allowances.at(self.storage.caller.me.ip(), Use::OwnReads).take(1).await;
         let attempt = Attempt {
@@ -231,9 +249,10 @@ impl Reader {
             storage: &self.storage,
         };
         let (whereabouts, pack) = self.find(&attempt).await?;
-        let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
+        let packed =
+            self.read_packed(pack.as_ref(), job, &mut run).await.map_err(|error| attempt.failed(&error))?;
         if packed.is_none() {
-            self.read_file(file, whereabouts, job, attempt).await?;
+            self.read_file(file, whereabouts, (job, run), attempt).await?;
         }
         if job.outcome == Outcome::Landed {
             self.storage
@@ -305,11 +324,17 @@ impl Reader {
     }
 
     /// Gives the chunk's packed length, or `None` if it is to be read from its file.
-    async fn read_packed(&self, pack: Option<&Pack>, job: &mut Job) -> Result<Option<u32>, StoreError> {
+    async fn read_packed(
+        &self,
+        pack: Option<&Pack>,
+        job: &mut Job,
+        run: &mut Option<Run>,
+    ) -> Result<Option<u32>, StoreError> {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
         job.coding = self.kept.as_ref().and_then(|kept| kept.room_for(job.chunk.len));
-        let outcome = fill(job, &self.store, &read.stretch, false).await.map(|()| read.stretch.len);
+        let outcome =
+            fill_along(job, (&self.store, run.take()), &read.stretch, false).await.map(|()| read.stretch.len);
         if let Some(kept) = self.kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
             kept.handle_verified((self.load.model.digest, job.id), job.coding.take());
         }
@@ -320,12 +345,12 @@ impl Reader {
         &self,
         file: &str,
         whereabouts: &Whereabouts,
-        job: &mut Job,
+        (job, run): (&mut Job, Option<Run>),
         attempt: Attempt<'_>,
     ) -> Result<(), Option<Failure>> {
         let (place, Chunk { offset, len, .. }) = (whereabouts.of(job.id), job.chunk);
         let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
-        let mut read = fill(job, &self.store, stretch, self.load.has_erred.load(Relaxed)).await;
+        let mut read = fill_along(job, (&self.store, run), stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
             read = fill(job, &self.store, stretch, true).await;
             if job.outcome == Outcome::Landed {

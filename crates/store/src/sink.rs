@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::{
-    Store, StoreError, Unpacker,
+    Run, Store, StoreError, Unpacker,
     backend::{Backend, parse_path},
     is_source,
 };
@@ -33,18 +33,45 @@ pub trait Sink: Send + 'static {
 
 /// A sink that is lent to a thread which may hang in the kernel. That thread holds it only between reads, so it
 /// can always be had back.
-struct Loan<S>(Arc<Mutex<Option<S>>>);
+pub(crate) struct Loan<S>(Arc<Mutex<Option<S>>>);
 
 impl Store {
     /// One attempt, like [`Self::read`]. After an error, the sink may have taken some of the bytes.
     pub async fn read_into<S: Sink>(&self, stretch: &Stretch, sink: S) -> (S, Result<(), StoreError>) {
-        let Some(raw_len) = stretch.unpacks_to else { return self.read_as_stored(stretch, sink).await };
-        let (unpacker, outcome) = self.read_as_stored(stretch, Unpacker::new(raw_len, sink)).await;
+        self.read_along(None, stretch, sink).await
+    }
+
+    /// The same, as one of a `run`.
+    pub async fn read_along<S: Sink>(
+        &self,
+        run: Option<Run>,
+        stretch: &Stretch,
+        sink: S,
+    ) -> (S, Result<(), StoreError>) {
+        let Some(raw_len) = stretch.unpacks_to else { return self.read_as_stored(run, stretch, sink).await };
+        let (unpacker, outcome) = self.read_as_stored(run, stretch, Unpacker::new(raw_len, sink)).await;
         let (sink, unpacked) = unpacker.finish();
         (sink, outcome.and(unpacked.map_err(|cause| StoreError::damaged(&stretch.path, cause))))
     }
 
-    async fn read_as_stored<S: Sink>(&self, stretch: &Stretch, mut sink: S) -> (S, Result<(), StoreError>) {
+    async fn read_as_stored<S: Sink>(
+        &self,
+        run: Option<Run>,
+        stretch: &Stretch,
+        sink: S,
+    ) -> (S, Result<(), StoreError>) {
+        let Some(run) = run else { return self.read_alone(stretch, sink).await };
+        match run.read(stretch, sink).await {
+            (sink, Some(outcome)) => (sink, outcome),
+            (sink, None) => self.read_alone(stretch, sink).await,
+        }
+    }
+
+    pub(crate) async fn read_alone<S: Sink>(
+        &self,
+        stretch: &Stretch,
+        mut sink: S,
+    ) -> (S, Result<(), StoreError>) {
         let &Stretch { ref path, offset, len, .. } = stretch;
         let take = |piece: &[u8]| sink.take(piece);
         let outcome = match (parse_path(path), &*self.backend) {
@@ -52,9 +79,9 @@ impl Store {
             (Err(error), _) => Err(error),
             (Ok(path), Backend::Remote(remote)) => remote.read(&path, offset, len, take).await,
             (Ok(path), Backend::Directory(directory)) => {
-                let loan = Loan(Arc::new(Mutex::new(Some(sink))));
+                let loan = Loan::new(sink);
                 let outcome = directory.read_pieces(&path, offset, len, loan.borrower()).await;
-                return (loan.0.lock().take().expect("only its owner takes it"), outcome);
+                return (loan.end(), outcome);
             }
         };
         (sink, outcome)
@@ -74,8 +101,16 @@ impl Sink for Vec<u8> {
 }
 
 impl<S: Sink> Loan<S> {
+    pub fn new(sink: S) -> Self {
+        Self(Arc::new(Mutex::new(Some(sink))))
+    }
+
+    pub fn end(self) -> S {
+        self.0.lock().take().expect("only its owner takes it")
+    }
+
     /// It returns false once the loan has ended.
-    fn borrower(&self) -> impl FnMut(&[u8]) -> bool + Send + use<S> {
+    pub fn borrower(&self) -> impl FnMut(&[u8]) -> bool + Send + use<S> {
         let sink: Weak<_> = Arc::downgrade(&self.0);
         move |piece| sink.upgrade().and_then(|it| it.lock().as_mut().map(|sink| sink.take(piece))).is_some()
     }

@@ -247,3 +247,64 @@ async fn a_store_that_takes_over_a_second_to_connect_to_is_not_unreachable() {
     let store = Store::open(&format!("http://{address}/models/")).unwrap();
     assert_eq!(store.read("ten", 1, 1).await.unwrap(), [1]);
 }
+
+/// Reads these stretches of `ten` as one run. Each gives its bytes, or whether its error would come again.
+fn read_run(
+    server: &Server,
+    stretches: &[(u64, u32)],
+) -> Vec<tokio::task::JoinHandle<Result<Vec<u8>, bool>>> {
+    let run = server.store.begin_run();
+    let read = |&(offset, len): &(u64, u32)| {
+        let (store, run) = (server.store.clone(), run.clone());
+        tokio::spawn(async move {
+            let stretch = chainload_store::Stretch::raw("ten".into(), offset, len);
+            let (bytes, outcome) = store.read_along(Some(run), &stretch, Vec::new()).await;
+            outcome.map(|()| bytes).map_err(|error| error.is_permanent())
+        })
+    };
+    stretches.iter().map(read).collect()
+}
+
+async fn outcomes_of_run(server: &Server, stretches: &[(u64, u32)]) -> Vec<Result<Vec<u8>, bool>> {
+    futures::future::try_join_all(read_run(server, stretches)).await.unwrap()
+}
+
+#[tokio::test]
+async fn neighbours_in_a_run_share_a_request_and_leave_its_connection_free() {
+    let server = Server::start(&[]).await;
+    for _ in 0..2 {
+        let read = outcomes_of_run(&server, &[(3, 2), (0, 3), (5, 1)]).await;
+        assert_eq!(read, [Ok(vec![3, 4]), Ok(vec![0, 1, 2]), Ok(vec![5])]);
+    }
+    assert!(matches!(*server.script.lock(), Script { requests: 2, connections: 1, .. }));
+    assert_eq!(outcomes_of_run(&server, &[(0, 1), (2, 1)]).await, [Ok(vec![0]), Ok(vec![2])]);
+    assert_eq!(server.script.lock().requests, 4, "what lies between them is not read");
+}
+
+#[tokio::test]
+async fn each_read_of_a_run_ends_with_its_own_bytes_and_has_its_own_error() {
+    let server = Server::start(&[Fault::StallHalfway, Fault::CloseHalfway]).await;
+    let [first, second] = read_run(&server, &[(0, 4), (4, 6)]).try_into().unwrap();
+    assert_eq!(first.await.unwrap(), Ok(vec![0, 1, 2, 3]));
+    assert!(!second.is_finished());
+    second.abort();
+    let cut = outcomes_of_run(&server, &[(0, 2), (2, 4), (6, 2)]).await;
+    assert_eq!(cut, [Ok(vec![0, 1]), Err(false), Err(false)]);
+    assert_eq!(server.script.lock().requests, 2, "a passing fault is not waited out again");
+    let shrunk = outcomes_of_run(&server, &[(6, 2), (8, 4), (12, 4)]).await;
+    assert_eq!(shrunk, [Ok(vec![6, 7]), Err(true), Err(true)]);
+}
+
+#[tokio::test]
+async fn a_run_goes_on_without_a_read_that_is_dropped_or_late() {
+    let server = Server::start(&[Fault::BytePer(Duration::from_millis(20))]).await;
+    let [first, second, third] = read_run(&server, &[(0, 1), (1, 5), (6, 4)]).try_into().unwrap();
+    first.await.unwrap().unwrap();
+    second.abort();
+    assert_eq!(third.await.unwrap(), Ok(vec![6, 7, 8, 9]));
+    let run = server.store.begin_run();
+    for offset in [0, 1] {
+        let stretch = chainload_store::Stretch::raw("ten".into(), offset, 1);
+        assert_eq!(server.store.read_along(Some(run.clone()), &stretch, Vec::new()).await.0, [offset as u8]);
+    }
+}
