@@ -2,12 +2,14 @@
 
 import argparse
 import os
+import shlex
 import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+import across
 import checks
 import layout
 import machine
@@ -41,6 +43,18 @@ def join(args):
     """Play this machine's part in a scenario. Run the same command on every machine in the hosts file."""
     plan = scenario.read(args)
     machine.Machine(plan, layout.on_many_machines(plan, args), args).play()
+
+
+def drive(args: argparse.Namespace) -> None:
+    """Play a scenario on the machines in the hosts file, from this one, and print its figures."""
+    results = args.results or Path(tempfile.mkdtemp(prefix="chainload-machines-"))
+    flags = [f"--seed={args.seed}", f"--scale={args.scale}", f"--etcd={args.etcd}"]
+    flags += [f"--set={it}" for it in args.set] + [f"--phases={','.join(args.phases or [])}"] * bool(
+        args.phases
+    )
+    scenario.read(args)
+    have_played = across.play(shlex.split(args.via), args.hosts, args.binary, args.scenario, flags, results)
+    sys.exit(0 if summary.show([results], args.details) and have_played else 1)
 
 
 def check(args):
@@ -116,6 +130,14 @@ def main():
     flag("--previous", type=program, required=True, help="the binary of the last release")
     flag("--runs", type=int, default=1, metavar="N", help="of each")
     flag("--flags", default="", help="for `here`; such runs are not saved")
+
+    flag = command("across", drive)
+    scenario_flags(flag)
+    flag("--hosts", type=Path, required=True, help="a machine on each line: storage, etcd, and then agents")
+    flag("--etcd", type=int, default=1, metavar="N", help="how many of the machines are members of etcd")
+    flag("--via", default="ssh -l root", help="is given a machine and a command, and runs it there as root")
+    flag("--results", type=Path, metavar="DIR", help="default: a new temporary folder")
+    flag("--details", **details)
 
     flag = command("check", check)
     scenario_flags(flag)

@@ -1,11 +1,12 @@
 """One node's agent and its readers. Any flag not given here can be set by its CHAINLOAD_* variable."""
 
+import re
 import shutil
 import subprocess
 import threading
 
 from layout import METRICS_PORT
-from names import METRIC_PREFIX
+from names import FOLLOWING, FOLLOWING_FIELDS, METRIC_PREFIX
 from network import inside
 from process import HELD, Daemon, kill_group, release
 from services import get
@@ -62,6 +63,19 @@ class Agent(Daemon):
         if not self.pid:
             raise RuntimeError(f"the agent of {self.node.name} has ended:\n{self.log.read_text()[-2000:]}")
         return get(f"{self.metrics_url}/readyz")[0] == 200
+
+    def begin_phase(self) -> None:
+        self.log_offset = self.log.stat().st_size if self.log.exists() else 0
+
+    def phase_log(self) -> bytes:
+        return self.log.read_bytes()[self.log_offset :] if self.log.exists() else b""
+
+    def planners(self) -> dict[str, str]:
+        """By scope, whom it has last followed in this phase."""
+        return dict(re.findall(FOLLOWING + FOLLOWING_FIELDS, self.phase_log().decode(errors="replace")))
+
+    def plans_for_fleet(self) -> bool:
+        return self.planners().get("fleet") == f"{self.place.address}:{self.place.port}"
 
     def counters(self):
         """Nothing, if the agent is not up."""

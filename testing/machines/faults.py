@@ -48,7 +48,7 @@ def kill(fault, agents, machine):
         if fault.do == "crash":
             agent.kill()
         else:
-            agent.power_off(keep_disk=fault.do == "reboot")
+            agent.power_off(keep_disk=fault.do != "wipe")
     yield
     for agent in agents:
         agent.ensure_running()
@@ -78,6 +78,7 @@ KINDS = {
     "crash": kill,
     "reboot": kill,
     "wipe": kill,
+    "dark": kill,
     "no-etcd": no_etcd,
     "outside": outside,
 }

@@ -117,4 +117,13 @@ def namespace(node):
 
 
 def inner(node):
-    return f"198.18.{node.rack}.{node.place + 1}"
+    return f"{subnet(node.rack)}.{node.place + 1}"
+
+
+def subnet(rack: int) -> str:
+    """Routers and sites have 198.19.0 to 198.19.2."""
+    return f"198.18.{rack}" if rack < 256 else f"198.19.{rack - 253}"
+
+
+def router_address(rack: int) -> str:
+    return f"198.19.{rack // 250 * 2}.{rack % 250 + 1}"

@@ -130,6 +130,8 @@ class Machine:
         for load, agent in loads:
             if load.restart and not self.args.resume:
                 agent.power_off(keep_disk=load.keep_disk)
+        for agent in self.agents.values():
+            agent.begin_phase()
         gauges = [meters.AgentUsage(agent) for agent in self.agents.values()]
         gauges += [meters.Usage(self.etcd)] if self.etcd else []
         first_read = len(self.storage.requests("reads")) if self.storage else 0
@@ -161,6 +163,10 @@ class Machine:
                 is_over.set()
             for chore in chores:
                 chore.result()
+        for node in {node for fault in phase.faults if fault.do == "dark" for node in fault.nodes} & {
+            *self.agents
+        }:
+            wait_for(self.agents[node].is_ready, f"{node.name} is back")
         if yardstick:
             yardstick.close()
         if self.storage:
@@ -182,6 +188,9 @@ class Machine:
     def strike(self, fault, log, is_over):
         agents = [agent for node, agent in self.agents.items() if node in fault.nodes]
         if not is_over.wait(max(0, fault.at - log.now())):
+            if fault.is_for_planner:
+                agents = [agent for agent in self.agents.values() if agent.plans_for_fleet()]
+                log.add("struck", nodes=[agent.node.name for agent in agents])
             with faults.KINDS[fault.do](fault, agents, self):
                 is_over.wait(None if fault.lasts is None else max(0, fault.at + fault.lasts - log.now()))
 
@@ -221,6 +230,7 @@ class Machine:
             asked_bytes=sum(want.size for want in wanted),
             model_bytes=sum({want.piece: want.size for want in wanted}.values()),
             floors=phase.by_server and [floors.slowest(healthy, rates), floors.median(healthy, rates)],
+            must_strike=any(fault.is_for_planner for fault in phase.faults),
             limits={} if self.args.yardstick else phase.limits,
             unlimited_uplink=self.plan.fleet.uplink if self.layout.kind == Kind.NODE else None,
             storage=None if self.args.yardstick else self.storage.count_reads(first_read),

@@ -2,13 +2,11 @@
 
 import gzip
 import os
-import re
 from collections import Counter
 from pathlib import Path
 
 from checks import processor
 from layout import Kind
-from names import FOLLOWING, FOLLOWING_FIELDS
 
 # A program's need for cores is taken over its busiest stretch of this length.
 BUSIEST_SECONDS = 5
@@ -110,19 +108,16 @@ class AgentUsage(Usage):
     def __init__(self, agent):
         super().__init__(agent)
         self.pid, self.counters = agent.pid, Counter(agent.counters())
-        self.log_offset = agent.log.stat().st_size if agent.log.exists() else 0
 
     def finish(self, record, results):
         agent = self.daemon
-        log = agent.log.read_bytes()[self.log_offset :] if agent.log.exists() else b""
-        (results / f"{record.phase}.{agent.node.name}.log.gz").write_bytes(gzip.compress(log))
-        followed = re.findall(FOLLOWING + FOLLOWING_FIELDS, log.decode(errors="replace"))
+        (results / f"{record.phase}.{agent.node.name}.log.gz").write_bytes(gzip.compress(agent.phase_log()))
         record.add(
             "agent",
             address=f"{agent.place.address}:{agent.place.port}",
             has_died=agent.pid_file.exists() and not agent.pid,
             node=agent.node.name,
             **self.totals(),
-            planners=dict(followed),
+            planners=agent.planners(),
             counters=Counter(agent.counters()) - (self.counters if agent.pid == self.pid else Counter()),
         )

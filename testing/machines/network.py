@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import shaper
-from layout import LOCAL_STORAGE, ROOT, SOURCE_PORTS, STORAGE_PORT, Kind
+from layout import LOCAL_STORAGE, ROOT, SOURCE_PORTS, STORAGE_PORT, Kind, router_address, subnet
 
 LOCAL_MTU = 9000
 LEAST_QUEUE = 512 << 10
@@ -131,7 +131,7 @@ class Network:
         root, sites = Router(None, ROOT), {}
         for rack in sorted({place.node.rack for place in self.layout.here}):
             places, parent = [place for place in self.layout.here if place.node.rack == rack], root
-            node, route = places[0].node, f"route add 198.18.{rack}.0/24 via"
+            node, route = places[0].node, f"route add {subnet(rack)}.0/24 via"
             if self.layout.kind == Kind.FLEET and (site := node.site_name):
                 if site not in sites:
                     sites[site] = Router(f"chainload-{site}", f"198.19.1.{node.site + 1}")
@@ -140,7 +140,7 @@ class Network:
                     )
                 parent = sites[site]
                 self.scripts["ip", None].append(f"{route} {parent.address} dev {site} onlink")
-            name, router = f"rack-{rack}", Router(rack_namespace(rack), f"198.19.0.{rack + 1}")
+            name, router = f"rack-{rack}", Router(rack_namespace(rack), router_address(rack))
             ends = self.attach(parent, name, router)
             if not self.layout.is_capped_outside:
                 self.links[node.domain] = Link(self.shape(self.fleet.uplink), *ends)

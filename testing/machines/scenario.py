@@ -93,6 +93,8 @@ class Fault:
     lasts: float | None
     to: float = 0.05
     loss: float = 0.1
+    # It strikes whoever plans for the fleet at that moment.
+    is_for_planner: bool = False
 
 
 @dataclass
@@ -164,17 +166,24 @@ class Plan:
     def part(self, load, model):
         return load.rank % self.models[model].parts
 
-    def phase(self, name, loads, faults=(), **rest):
+    def phase(self, name, loads, faults=(), every_load=None, is_new=False, **rest):
         # So that a phase draws the same whichever others are played.
         self.rng = random.Random(f"{self.seed} {name}")
-        loads = [load for table in loads for load in self.loads(**table)]
-        return Phase(name, loads, [self.fault(loads, **table) for table in faults], **rest)
+        self.unpicked = list(self.nodes)
+        loads = [load for table in loads for load in self.loads(**(every_load or {}) | table)]
+        for load in loads if is_new else []:
+            self.models |= {f"{it}-{name}": self.models[it] for it in load.models}
+            load.models = [f"{it}-{name}" for it in load.models]
+        faults = [self.fault(loads, **table) for table in faults]
+        dark = {node for fault in faults if fault.do == "dark" for node in fault.nodes}
+        return Phase(name, [load for load in loads if load.node not in dark], faults, **rest)
 
     def loads(self, model, nodes, at=0, spread=0, repeat=1, engine=None, beside=None, **rest):
         names = [model] if isinstance(model, str) else model
         names = [member for name in names for member in self.families[name]]
         engine = engine and Engine(**self.scaled(engine, "ingest"))
         nodes, drawn = self.pick(nodes), Counter()
+        self.unpicked = sorted(set(self.unpicked) - set(nodes), key=lambda it: (it.rack, it.place))
         others = self.deal(nodes, **beside) if beside else {}
         for node in nodes:
             models = self.rng.choices(names, popularity(names), k=repeat)
@@ -196,6 +205,8 @@ class Plan:
 
     def fault(self, loads, do, at, nodes=None, **rest):
         arrived = list(dict.fromkeys(load.node for load in loads if load.at <= at - 1))
+        if nodes == "planner":
+            nodes, rest["is_for_planner"] = None, True
         nodes, lasts = self.pick(nodes or [], arrived), rest.pop("for", None)
         if do == "slow-uplink":
             racks = {node.rack for node in nodes}
@@ -211,15 +222,28 @@ class Plan:
             case ["rack", rack]:
                 found = [node for node in self.nodes if node.rack == int(rack)]
             case ["arrived", share] if share.endswith("%"):
-                found = self.rng.sample(arrived, math.ceil(float(share[:-1]) * len(self.nodes) / 100))
+                found = self.rng.sample(arrived, count_of(share, len(self.nodes)))
             case ["random", count]:
-                found = self.rng.sample(self.nodes, int(count))
+                found = self.rng.sample(self.nodes, count_of(count, len(self.nodes)))
+            case ["more", count]:
+                found = self.rng.sample(self.unpicked, count_of(count, len(self.nodes)))
+            case ["rest"]:
+                found = self.unpicked
+            case ["racks", count]:
+                racks = range(len(self.fleet.racks))
+                found = self.pick(
+                    [f"rack:{it}" for it in self.rng.sample(racks, count_of(count, len(racks)))]
+                )
             case ["each-rack", count]:
                 racks = [self.pick(f"rack:{rack}") for rack in range(len(self.fleet.racks))]
                 found = [node for rack in racks for node in self.rng.sample(rack, min(len(rack), int(count)))]
             case _:
                 found = [node for node in self.nodes if f"{node.rack}.{node.place}" == who]
         return found or sys.exit(f"`{who}` names no node of this fleet")
+
+
+def count_of(text: str, whole: int) -> int:
+    return math.ceil(float(text[:-1]) * whole / 100) if text.endswith("%") else int(text)
 
 
 def popularity(names):

@@ -1,10 +1,12 @@
 """Joins the machines' records of one run, and judges each phase against its limits."""
 
 import math
+import sys
 from collections import Counter, defaultdict
 from itertools import zip_longest
 from statistics import median
 
+import drawing
 import names
 import record
 
@@ -43,6 +45,12 @@ def show(folders, with_details):
     if not phases:
         print("these folders hold no records")
     verdicts = [show_phase(name, events, with_details) for name, events in phases.items()]
+    for name, events in phases.items():
+        if len(events["phase"]) == 1:
+            [phase], path = events["phase"], folders[0] / f"{name}.svg"
+            loads = [load for load in last_loads(events) if "wait" in load]
+            path.write_text(drawing.svg(f"{phase['about']}: {name}", phase, loads))
+            print(f"Each wait is drawn in {path}", file=sys.stderr)
     return bool(verdicts) and all(verdicts)
 
 
@@ -71,6 +79,8 @@ def show_phase(name, events, with_details):
 def last_loads(events):
     """A load that was done again after a loss of power counts once, but a wrong byte always counts."""
     loads = sorted(events["load"], key=lambda it: it["outcome"] == "WRONG")
+    struck = {node for event in events["resumed"] + events["struck"] for node in event["nodes"]}
+    loads = [{**load, "struck": load["struck"] or load["node"] in struck} for load in loads]
     return list({tuple(load["number"]): load for load in loads}.values())
 
 
@@ -89,6 +99,8 @@ def judge(name, events):
         problems.append(f"no full record from {len(silent)} machines, such as {min(silent)}")
     if dead := [agent["address"] for agent in events["agent"] if agent["has_died"]]:
         problems.append(f"{len(dead)} agents died, such as {dead[0]}")
+    if phase.get("must_strike") and not any(event["nodes"] for event in events["struck"]):
+        problems.append("no planner was found to strike")
     # A listing that lacks a node exits with 1, as it must in a run with faults.
     failed = [it for it in events["status"] if it["code"] and "not known to be whole" not in it["said"]]
     problems += [f"status exited with {status['code']}" for status in failed]
@@ -123,9 +135,8 @@ def servers(loads, floor):
 def measure(phase, loads, events):
     if floors := phase.get("floors") or []:
         loads = servers(loads, floors[0])
-    resumed = {node for event in events["resumed"] for node in event["nodes"]}
-    struck = [load for load in loads if load["struck"] or load["node"] in resumed]
-    healthy = [load for load in loads if not load["struck"] and load["node"] not in resumed]
+    struck = [load for load in loads if load["struck"]]
+    healthy = [load for load in loads if not load["struck"]]
     entered = sum((Counter(event["into"]) for event in events["traffic"]), Counter())
     sites = [count for domain, count in entered.items() if "rack" not in domain]
     to_nodes = [event["to_nodes"] for event in events["traffic"] if event["to_nodes"] is not None]

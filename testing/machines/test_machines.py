@@ -72,7 +72,14 @@ def write_run(folder, loads, seed=0, counters=None):
         {"event": "agent", "has_died": False, "memory": 1, "cores": 0, "counters": counters or {}},
     ]
     for number, outcome, wait in loads:
-        load = {"event": "load", "node": "n", "number": [number, 0], "floor": 8, "struck": False}
+        load = {
+            "event": "load",
+            "node": "n",
+            "model": "m",
+            "number": [number, 0],
+            "floor": 8,
+            "struck": False,
+        }
         events.append({**load, "outcome": outcome, "wait": wait, "serving": wait + 40})
     (folder / "m.jsonl").write_text("".join(json.dumps({"phase": "p", **event}) + "\n" for event in events))
     return summary.runs([folder])[0]
