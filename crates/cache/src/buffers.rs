@@ -3,9 +3,12 @@
 //! Most of it is common to all. Reads of storage and fetches from peers each have a small reserve too, so neither can
 //! be starved by the other, or by the codings that a relay keeps, which take only what is free.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch},
+    time::timeout,
+};
 
 /// Leaves 195 MB of a gigabyte for the rest of the agent.
 const MOST_BYTES: u64 = 768 << 20;
@@ -13,6 +16,8 @@ const MOST_BYTES: u64 = 768 << 20;
 const RESERVE_DIVISOR: u64 = 12;
 /// One chunk of the default size.
 const LEAST_RESERVE_BYTES: u64 = 4 << 20;
+/// A [`Borrower`] hears of its own buffers at once, and looks for others' this often.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Buffers {
@@ -63,6 +68,37 @@ impl Buffers {
     /// For a buffer that one can do without.
     pub fn take_if_free(&self, bytes: u32) -> Option<BufferShare> {
         self.common.clone().try_acquire_many_owned(bytes).ok()
+    }
+}
+
+/// One version's reads of storage. They may hang, so beyond the first they take no more than they leave for others.
+#[derive(Default)]
+pub struct Borrower {
+    turn: Mutex<()>,
+    held_bytes: watch::Sender<usize>,
+}
+
+impl Borrower {
+    /// Dropping what it returns gives the buffer back.
+    pub async fn take(&self, buffers: &Buffers, bytes: u32) -> impl Sized {
+        struct Loan<'a>(&'a Borrower, Option<BufferShare>, usize);
+        impl Drop for Loan<'_> {
+            fn drop(&mut self) {
+                drop(self.1.take());
+                self.0.held_bytes.send_modify(|it| *it -= self.2);
+            }
+        }
+        let (_turn, mut held, len) = (self.turn.lock().await, self.held_bytes.subscribe(), bytes as usize);
+        let reserve = &buffers.reserves[BufferFor::Storage as usize];
+        let is_fair = |held| {
+            held == 0 || held + 2 * len <= buffers.common.available_permits() + reserve.available_permits()
+        };
+        while !is_fair(*held.borrow_and_update()) {
+            _ = timeout(BETWEEN_LOOKS, held.changed()).await;
+        }
+        let share = buffers.take(BufferFor::Storage, bytes).await;
+        self.held_bytes.send_modify(|it| *it += len);
+        Loan(self, Some(share), len)
     }
 }
 

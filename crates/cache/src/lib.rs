@@ -61,7 +61,7 @@ pub mod decisions {
 }
 
 pub use admission::outlook::Outlook;
-pub use buffers::{BufferFor, BufferShare, Buffers};
+pub use buffers::{Borrower, BufferFor, BufferShare, Buffers};
 pub use cache::{Cache, Parts};
 pub use capacity::Capacity;
 pub use chainload_model::Tier;

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_cache::BufferFor;
+use chainload_cache::Borrower;
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::{Kept, threads};
 use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
@@ -57,6 +57,7 @@ struct Load {
     is_over: AtomicBool,
     setbacks: Mutex<Setbacks>,
     crew: Crew,
+    borrower: Borrower,
 }
 
 /// How our own storage has failed a load.
@@ -117,6 +118,7 @@ impl Origin {
             has_erred,
             is_over,
             setbacks: Mutex::default(),
+            borrower: Borrower::default(),
             crew: Crew::new(threads::cores()),
         }
         .into();
@@ -218,7 +220,7 @@ impl Reader {
     async fn read(&self, source: Source, file: String, job: &mut Job, run: Option<Run>) {
         self.storage.traffic.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
         let _buffer = match job.needs_buffer() {
-            true => Some(self.storage.buffers.take(BufferFor::Storage, job.chunk.len).await),
+            true => Some(self.load.borrower.take(&self.storage.buffers, job.chunk.len).await),
             false => None,
         };
         // Reporting a failure would only bring the next attempt.
