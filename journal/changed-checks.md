@@ -589,3 +589,22 @@ A model that wrote none of these changes read each removed assertion. "Gone" mea
 The same review read dae6ae1d, which keeps clear bytes out of lent pages, and found it sound. Only two places write such pages, both with bytes straight from an encrypted socket.
 Records there are opened through a shared reference, a parcel's secret is opened into a buffer of its own, and `start_tape` copies only what follows the last opened record.
 The only other `sendfile` is of a tier's file, on a link in the clear.
+
+## Checks that changed after da20ba22
+
+Someone who wrote none of these commits read each change. **Three ask for less than before, and each must.**
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| `test_a_kill_costs_only_time` | The outside reader makes its full check only while `run` has a lease. | **Looser,** and rightly: nothing is promised to a path with no lease. Bytes are still checked throughout, and the command's own check is unchanged. |
+| `test_an_earlier_copy_of_all_of_a_tags_files_…` | A backup from before the first move gives "in doubt". | **Looser** in availability. Its bytes are those of a rollback. It still forbids the old version, and a later backup must still resolve. |
+| `test_a_load_that_no_check_has_seen_…` | It starts under `--adapters`. | **Narrower,** as the design now is. Its case for vLLM 0.36 has not been run since. |
+| `test_a_plain_start_takes_any_loader` | It has no waiver. | As strict: it requires an answer, and the warning for just the unchecked loader. Only `test_vllm_hooks.py` now covers the waiver. |
+| The tags' `rig` | Its bucket honours conditions. | As strict. No write of a tag but the closing one has a condition, and the other kind of bucket has a test. |
+| The old head's bytes, in two tests | They must begin as they did, and go on with `#`. | As strict, with more denied writes, and the old move's date. |
+| Three other tests of tags | A write by hand of the same digest, six denied writes, and a reopened head. | Stricter. |
+| The documented withdrawal, and `a_withdrawal_spares_a_lease_…` | A refused `evict` no longer acts later. | As strict for the new promise: the copy must be listed with no lease. `a_node_never_acts_…` checks that it stays. |
+| `with_any_clock_…` | The test itself numbers the order above the node's date, which is half as large. | As strict, together with `a_node_whose_clock_is_ahead_…`, which has the real numbering. |
+| Four tests of readers that cannot hold a gate | A seccomp filter stands for the old launchers. | As strict. Another user and a container must now start early. Root with no `CAP_SYS_PTRACE` has no case of its own. |
+| `no_call_fails_…` and its twin, and `gate_processes` | A second user too, and no busy gate is missed. | Stricter. |
+| `a_second_try_waits_…` | It takes the shared budget. | As strict: the same assertions. |
