@@ -69,6 +69,19 @@ start's on that version. A generation of 300 tokens that was under way ended bef
 A first use copies the model, so a whole fleet asks the hub where a large file is only twice: once to read it, and once to learn whether it needs a login. A version that is read at the hub costs one lookup
 for each file and each agent that reads some of it. Only the planner could lower that, by giving a reader whole files.
 
+## What a tester found
+
+Each was shown with the real client, and passed without `run`.
+
+| fault | rule now |
+| --- | --- |
+| Our branch hid the user's newer one, so `hf cache prune` in the view deleted their blobs. | A hidden branch stays in the view under another name. |
+| Closing a long command's view set the user's branch back. | The newer file wins. |
+| A download into a snapshot of the user's dangled, if their repository had no `blobs`. | That folder is made first. |
+| Files that the command saved in our snapshot, or beside the repositories, were deleted. | All that the command made moves, but for links and notes that need our copy. |
+| A later `CHAINLOAD_INCLUDE` was ignored, and the command got other files. | A pattern that finds no file fails the run. A run with no variable still gets the first run's choice. |
+| Under `--on-change`, a worker had no lease once `run` and its keeper were both killed. | The command inherits a socket in which the current leases lie unread. A plain copy could never be taken back. |
+
 ## Not built: `{}` as a real directory
 
 `model_signing` and `ollama create` refuse our path, which is a link. But that path must name the model, stay the same when its copy moves between tiers, and be the same with and without a gate. Only a link or a mount does all that,

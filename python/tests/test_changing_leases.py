@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -101,6 +102,23 @@ def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None
     follower.run.kill()
     follower.run.wait()
     assert follower.agent.command("evict", second).returncode == 76
+    follower.run.stdin.close()
+    wait_until(lambda: not leased(follower.agent))
+
+
+@pytest.mark.parametrize("moves", [0, 2])
+def test_a_worker_keeps_just_its_version_if_run_and_its_keeper_are_killed(
+    cluster: Cluster, moves: int
+) -> None:
+    follower = Follower(cluster, "sh", "-c", "exec 3<&0; cat <&3 & echo $PPID; wait")
+    ref, keeper = follower.first, int(follower.said)
+    for _ in range(moves):
+        follower.move_to(ref := follower.publish())
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        for pid in keeper, follower.run.pid:
+            os.kill(pid, blow)
+    follower.run.wait()
+    assert follower.agent.command("evict", ref).returncode == 76 and leased(follower.agent) == {ref}
     follower.run.stdin.close()
     wait_until(lambda: not leased(follower.agent))
 

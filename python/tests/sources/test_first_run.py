@@ -240,6 +240,67 @@ def test_other_models_and_revisions_are_as_without_us(hub: Hub, machine: Machine
     assert without_us(weights("llama", "main", "local_files_only=True")) == [fingerprint(newer)]
 
 
+def by_name(code: str) -> list[str]:
+    return [sys.executable, "-uc", f"from huggingface_hub import *\n{code}"]
+
+
+def own_main() -> bytes:
+    """The weights that the user has offline, outside any view."""
+    found = "hf_hub_download('org/llama', 'model.safetensors', local_files_only=True)"
+    return Path(subprocess.check_output(by_name(f"print({found})"), text=True).strip()).read_bytes()
+
+
+def test_a_prune_in_the_view_spares_the_users_own_branch(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    hub.push("org/llama", newer := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    machine.run(URL, "--", sys.executable, "-m", "huggingface_hub.cli.hf", "cache", "prune", "--yes")
+    assert own_main() == newer["model.safetensors"]
+    assert os.listdir(machine.cache / "models--org--llama/refs") == ["main"]
+
+
+def test_a_long_command_does_not_set_the_users_branch_back(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    hub.push("org/llama", checkpoint())
+    run = machine.start(URL, "--", *by_name("print(snapshot_download('org/llama')); open(0).read()"))
+    assert run.stdout and run.stdout.readline()
+    hub.push("org/llama", newest := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    output_of(run)
+    assert own_main() == newest["model.safetensors"]
+
+
+def test_a_snapshot_of_the_users_with_no_blobs_can_be_added_to(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", {"old": b"old"})
+    hub.push("org/llama", checkpoint())
+    (machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
+    assert (
+        machine.python(f"print(open(hf_hub_download('org/llama', 'old', revision='{commit}')).read())")
+        == "old"
+    )
+
+
+def test_what_the_command_saves_in_the_view_is_kept(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    files = ["notes", "converted/refs/weights", f"models--org--llama/snapshots/{commit}/adapter.pt"]
+    script = 'cd "$HF_HUB_CACHE" && mkdir -p converted/refs && echo saved | tee "$@"'
+    machine.run(URL, "--", "sh", "-c", script, "sh", *files)
+    assert read_folder(machine.cache) == dict.fromkeys(files, b"saved\n")
+
+
+def test_a_later_run_does_not_start_without_the_files_that_it_asks_for(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", {"q4": b"small", "q8": b"large"})
+    assert machine.run(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q4") == "q4"
+    run = machine.start(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q8")
+    output, errors = run.communicate()
+    assert (run.returncode, output) == (2, "") and "publish hf://org/llama --upload" in errors
+    words = ["publish", URL, "--upload", "--name=org/llama", "--include=q8", f"--store={machine.store}"]
+    subprocess.run([BINARY, *words], check=True)
+    assert machine.run(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q8") == "q8"
+
+
 @pytest.mark.parametrize("flags", [[], ["--upload"]])
 def test_a_fleets_readers_get_a_view_too(hub: Hub, machine: Machine, cluster: Cluster, flags: Any) -> None:
     commit = hub.push("org/llama", checkpoint())

@@ -179,6 +179,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let leases =
         client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
     let mut leases = leases.map_err(|error| node.explain(error, &label))?;
+    if options.part.is_none() {
+        first_use::check_choice(&versions[0].model, &leases[0])?;
+    }
     meter.finish(if args.early { "ready to start" } else { "ready" });
     models.iter().zip(&leases).filter(|it| it.1.is_retired()).for_each(|it| super::warn_of_retirement(it.0));
     if caches.wait(time_left()) {
@@ -203,7 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let launch =
         vllm::Launch { asked, first, others: &models[1..], options: &options, release: release.as_ref() };
     args.vllm.apply(&mut command, launch);
-    // A lease that is to end before the command does must have no copies.
+    // A lease that is to end before the command does must have no copies that we cannot take back.
     let ending = if args.release_when_ready {
         leases.len()
     } else {
@@ -223,6 +226,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         models.iter().zip(&leases).take(awaited.len()).map(|(model, lease)| client.arriving(model, lease)),
     );
     let leases = Leases::new(leases)?;
+    if args.release_when_ready || args.on_change.is_some() {
+        hand_down(leases.shelf()?)?;
+    }
     let readiness =
         args.ready_url.map(|url| Readiness { url, agent: client.clone(), model: models[0].clone() });
     let to_release = args.release_when_ready.then(|| leases.clone());

@@ -13,7 +13,8 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_client::{AnyRef, Error, Progress};
+use chainload_client::{AnyRef, Error, Lease, Progress};
+use chainload_store::{Selection, StoreError};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
@@ -30,6 +31,24 @@ pub struct NotPublished {
 pub fn hub_name(name: &AnyRef) -> Option<(&str, &str)> {
     let AnyRef::Movable(url) = name else { return None };
     url.strip_prefix("hf://").map(|rest| rest.split_once('@').unwrap_or((rest, "main")))
+}
+
+/// The first run chose a commit's files. A later one must not start without those that it asks for.
+pub fn check_choice(name: &AnyRef, lease: &Lease) -> anyhow::Result<()> {
+    let (Some((repo, _)), Ok(include)) = (hub_name(name), env::var("CHAINLOAD_INCLUDE")) else {
+        return Ok(());
+    };
+    for pattern in include.split(',').filter(|it| !it.is_empty()) {
+        if Selection::new(&[pattern.into()], &[])?.check(lease.files().iter().map(|it| &**it)).is_err() {
+            let cause = format!(
+                "{} was published with no file that matches '{pattern}' of CHAINLOAD_INCLUDE; to choose again, run `chainload \
+                 publish {0} --upload --name {repo} --store STORE`, where your own STORE is ~/.cache/chainload/store",
+                name.short()
+            );
+            return Err(StoreError::Invalid(cause).into());
+        }
+    }
+    Ok(())
 }
 
 pub fn publish((repo, revision): (&str, &str), store: &str, timeout: Option<Duration>) -> anyhow::Result<()> {

@@ -16,7 +16,11 @@ use std::{
 use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
 use parking_lot::Mutex;
-use rustix::{fs::statfs, io::Errno};
+use rustix::{
+    fs::statfs,
+    io::Errno,
+    net::{RecvFlags, recv},
+};
 
 use super::{hub_view::HubView, supervisor::keeper::changes};
 use crate::own_agent::OwnAgent;
@@ -77,12 +81,32 @@ struct Shared {
     failure: Mutex<Option<Error>>,
     /// Our end and the keeper's, of the socket for [`changes`].
     ends: (UnixDatagram, UnixDatagram),
+    /// Both ends of the socket that is their [shelf](Leases::shelf).
+    shelf: Mutex<Option<(UnixDatagram, UnixDatagram)>>,
 }
 
 impl Leases {
     pub fn new(leases: Vec<Lease>) -> io::Result<Self> {
         let all = Mutex::new(leases.into_iter().map(Arc::new).collect());
-        Ok(Self(Arc::new(Shared { all, failure: Mutex::default(), ends: UnixDatagram::pair()? })))
+        let (failure, shelf) = Default::default();
+        Ok(Self(Arc::new(Shared { all, failure, ends: UnixDatagram::pair()?, shelf })))
+    }
+
+    /// A socket in which copies of the current leases lie unread. Whoever inherits it keeps them if we and the keeper are
+    /// killed, and yet we can take them back.
+    pub fn shelf(&self) -> io::Result<UnixDatagram> {
+        let (ours, theirs) = UnixDatagram::pair()?;
+        changes::shelve(&ours, &self.all())?;
+        *self.0.shelf.lock() = Some((ours, theirs.try_clone()?));
+        Ok(theirs)
+    }
+
+    /// The keeper has them too, so a failure does not hold up the change.
+    fn restock(&self) {
+        if let Some((ours, theirs)) = &*self.0.shelf.lock() {
+            _ = changes::shelve(ours, &self.all());
+            _ = recv(theirs, &mut [0], RecvFlags::DONTWAIT);
+        }
     }
 
     pub fn all(&self) -> Vec<Arc<Lease>> {
@@ -90,13 +114,17 @@ impl Leases {
     }
 
     pub fn add(&self, lease: Lease) -> io::Result<()> {
-        changes::add(&self.0.ends.0, &lease).map(|()| self.0.all.lock().push(lease.into()))
+        changes::add(&self.0.ends.0, &lease)?;
+        self.0.all.lock().push(lease.into());
+        self.restock();
+        Ok(())
     }
 
     /// By its descriptor.
     pub fn end(&self, lease: RawFd) -> io::Result<()> {
         changes::end(&self.0.ends.0, lease)?;
         self.0.all.lock().retain(|it| it.as_fd().as_raw_fd() != lease);
+        self.restock();
         Ok(())
     }
 
@@ -119,6 +147,7 @@ impl Leases {
 impl Drop for Held {
     fn drop(&mut self) {
         self.leases.0.all.lock().clear();
+        self.leases.0.shelf.lock().take();
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! The view is a folder of absolute links: to our files, and to all else in the user's cache. The hub's client makes only
 //! relative ones. It stays online, and asks the hub which commit a branch is at, so another commit never gets our files.
-//! What it downloads into the view moves to the user's cache when the view is closed: by the keeper, or after a kill by the
+//! What it downloads or saves in the view moves to the user's cache when the view is closed: by the keeper, or after a kill by the
 //! next `run`. A view is in use while its folder is locked.
 
 use std::{
+    collections::BTreeSet,
     env,
     fs::{self, File},
     io,
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::locked_folder::{self, entries};
 
-/// The file in a view that has its [`Contents`].
+/// The file in a view that has its [`Contents`], and the folder of the user's branches that ours hide.
 const CONTENTS: &str = ".chainload";
 
 pub struct HubView {
@@ -69,24 +70,44 @@ impl HubView {
 pub fn close(view: &Path) {
     let contents = fs::read(view.join(CONTENTS)).ok().and_then(|it| serde_json::from_slice(&it).ok());
     if let Some(Contents { cache, our_commits }) = contents {
-        for repo in entries(view).filter(|it| is_own_folder(it) && name_of(it).contains("--")) {
-            let is_ours = |name: &str| our_commits.iter().any(|it| name.starts_with(it));
-            let is_new =
-                |commit: &str| !is_ours(commit) && is_own_folder(&repo.join("snapshots").join(commit));
-            let (refs, target) = (repo.join("refs"), cache.join(name_of(&repo)));
-            let mut files = files_in(&repo);
-            files.retain(|file| match file.starts_with(&refs) {
-                true => fs::read_to_string(file).is_ok_and(|it| is_new(&it)),
-                false => !file.iter().any(|it| is_ours(&it.to_string_lossy())),
-            });
-            // Each comes after what it names: blobs, then snapshots, then branches.
-            files.sort_by_key(|file| (file.starts_with(&refs), file.is_symlink()));
-            for file in files.iter().filter(|it| !fs::read_link(it).is_ok_and(|it| it.is_absolute())) {
-                _ = in_a_folder(&target.join(below(&repo, file)), |place| fs::rename(file, place));
+        let mut files = files_in(view);
+        files.retain(|file| is_for_the_user(view, file, &our_commits));
+        // Each comes after what it names: blobs, then snapshots, then branches.
+        files.sort_by_key(|file| (is_in(view, file, "refs"), file.is_symlink()));
+        for file in files {
+            let (place, date) =
+                (cache.join(below(view, &file)), |it: &Path| it.symlink_metadata()?.modified());
+            // Another program may have moved that branch meanwhile, or still be writing that file.
+            if date(&place).ok() <= date(&file).ok() {
+                _ = in_a_folder(&place, |place| fs::rename(&file, place));
             }
         }
     }
     _ = fs::remove_dir_all(view);
+}
+
+/// Whether the command has made it, and it makes sense without our copy.
+fn is_for_the_user(view: &Path, file: &Path, our_commits: &[String]) -> bool {
+    let names = Vec::from_iter(below(view, file).iter().map(|it| it.to_string_lossy()));
+    let is_ours = |name: &str| our_commits.iter().any(|it| name.starts_with(it));
+    let is_new = |commit: &str| {
+        !is_ours(commit) && is_own_folder(&view.join(&*names[0]).join("snapshots").join(commit))
+    };
+    if names[0] == ".locks" || names.iter().any(|it| it.starts_with(CONTENTS)) {
+        false
+    } else if is_in(view, file, "refs") {
+        fs::read_to_string(file).is_ok_and(|it| is_new(&it))
+    } else if names.iter().any(|it| is_ours(it)) {
+        is_in(view, file, "snapshots") && !file.is_symlink()
+    } else {
+        !fs::read_link(file).is_ok_and(|it| it.is_absolute())
+    }
+}
+
+/// In that folder of a repository.
+fn is_in(view: &Path, file: &Path, folder: &str) -> bool {
+    let names = Vec::from_iter(below(view, file));
+    matches!(names[..], [repo, name, _, ..] if name == folder && repo.to_string_lossy().contains("--"))
 }
 
 fn fill(view: &Path, cache: PathBuf, snapshots: &[Snapshot]) -> io::Result<()> {
@@ -104,13 +125,19 @@ fn fill(view: &Path, cache: PathBuf, snapshots: &[Snapshot]) -> io::Result<()> {
             in_a_folder(&repo.join("refs").join(snapshot.revision), |it| fs::write(it, snapshot.commit))?;
         }
     }
-    for name in snapshots.iter().map(folder_of) {
+    for name in BTreeSet::from_iter(snapshots.iter().map(folder_of)) {
         // Copies, or the client could point the user's own branch at a commit that only the view has.
         let (theirs, ours) = (cache.join(&name).join("refs"), view.join(&name).join("refs"));
         fs::create_dir_all(&ours)?;
         for file in files_in(&theirs) {
-            let copy = ours.join(below(&theirs, &file));
-            _ = copy.exists() || in_a_folder(&copy, |it| fs::write(it, fs::read(&file)?)).is_ok();
+            let branch = below(&theirs, &file);
+            // Where ours has its name, their commit needs another, or `hf cache prune` would delete it.
+            let folder = if ours.join(branch).exists() { ours.join(CONTENTS) } else { ours.clone() };
+            _ = in_a_folder(&folder.join(branch), |it| fs::write(it, fs::read(&file)?));
+        }
+        // A download into one of their snapshots is a link to their blobs.
+        if cache.join(&name).join("snapshots").is_dir() {
+            _ = fs::create_dir(cache.join(&name).join("blobs"));
         }
     }
     link_the_rest(&cache, view)?;

@@ -7,9 +7,10 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     os::{
-        fd::{AsFd, AsRawFd, RawFd},
+        fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
         unix::net::UnixDatagram,
     },
+    sync::Arc,
 };
 
 use chainload_client::{CheckOrder, Lease};
@@ -32,10 +33,19 @@ pub enum Change {
 
 pub fn add(keeper: &UnixDatagram, lease: &Lease) -> io::Result<()> {
     let text = serde_json::to_vec(&(lease.as_fd().as_raw_fd(), lease.check_order()))?;
-    let (mut space, locks) = ([MaybeUninit::uninit(); cmsg_space!(ScmRights(1))], [lease.as_fd()]);
+    send(keeper, &text, &[lease.as_fd()])
+}
+
+/// All in one message, which a read of one byte drops.
+pub fn shelve(shelf: &UnixDatagram, leases: &[Arc<Lease>]) -> io::Result<()> {
+    send(shelf, &[0], &Vec::from_iter(leases.iter().map(|it| it.as_fd())))
+}
+
+fn send(socket: &UnixDatagram, text: &[u8], locks: &[BorrowedFd]) -> io::Result<()> {
+    let mut space = vec![MaybeUninit::uninit(); cmsg_space!(ScmRights(locks.len()))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&locks));
-    Ok(sendmsg(keeper, &[IoSlice::new(&text)], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+    control.push(SendAncillaryMessage::ScmRights(locks));
+    Ok(sendmsg(socket, &[IoSlice::new(text)], &mut control, SendFlags::NOSIGNAL).map(drop)?)
 }
 
 pub fn end(keeper: &UnixDatagram, lease: RawFd) -> io::Result<()> {
