@@ -29,9 +29,14 @@ impl Alarm {
     /// As on a new socket.
     pub const OFF: Self = Self { bytes: 1 };
 
-    /// Reads into a buffer that the peer is due to fill.
-    pub async fn read(&mut self, from: &mut ReadHalf<'_>, buffer: &mut [u8]) -> io::Result<Arrival> {
-        match timeout(SNOOZE, self.next_arrival(from, buffer, MOST_BYTES)).await {
+    /// The peer is `due` to send at least so many bytes, which may be more than the buffer takes.
+    pub async fn read(
+        &mut self,
+        from: &mut ReadHalf<'_>,
+        buffer: &mut [u8],
+        due: usize,
+    ) -> io::Result<Arrival> {
+        match timeout(SNOOZE, self.next_arrival(from, buffer, due)).await {
             Ok(arrival) => arrival,
             Err(_) => timeout(STALL, self.next_arrival(from, buffer, 1)).await?,
         }
@@ -42,7 +47,7 @@ impl Alarm {
         &mut self,
         from: &mut ReadHalf<'_>,
         buffer: &mut [u8],
-        most: usize,
+        due: usize,
     ) -> io::Result<Arrival> {
         let before = from.unopened_bytes();
         poll_fn(|context| {
@@ -52,7 +57,7 @@ impl Alarm {
             if let sealed @ 1.. = from.unopened_bytes() - before {
                 return Poll::Ready(Ok(Arrival::Sealed(sealed as u64)));
             }
-            self.set(from, buffer.len().saturating_sub(before).clamp(1, most))?;
+            self.set(from, due.saturating_sub(before).clamp(1, MOST_BYTES))?;
             Poll::Pending
         })
         .await

@@ -41,7 +41,7 @@ pub(crate) struct Pool(Mutex<Stock>, Buffers);
 
 #[derive(Default)]
 struct Stock {
-    /// The last to come back is the next to be filled, since the CPU may still have it cached.
+    /// The last to come back is the next to be filled.
     idle: Vec<Pages>,
     /// One for each buffer, in use or not.
     shares: Vec<BufferShare>,
@@ -158,13 +158,9 @@ impl Coding {
 }
 
 impl Room for Coding {
-    fn records(&self) -> &[u8] {
-        self.pages().bytes()
-    }
-
-    fn records_mut(&mut self, proof: OffTheWire) -> &mut [u8] {
+    fn put(&mut self, offset: usize, record: OffTheWire) -> bool {
         let Some(Pages::Ciphertext(pages)) = &mut self.pages else { panic!("it was not taken for a parcel") };
-        pages.bytes_mut(proof)
+        pages.put(offset, record)
     }
 }
 

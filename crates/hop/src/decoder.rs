@@ -165,7 +165,7 @@ impl Decoder {
                     }
                 }
                 Next::Bare => {
-                    let arrival = self.alarm.read(from, raw).await?;
+                    let arrival = self.alarm.read(from, raw, self.left).await?;
                     if let count @ 1.. = self.count(arrival)? {
                         break count;
                     }
@@ -216,7 +216,8 @@ impl Decoder {
 
     async fn fill(&mut self, from: &mut ReadHalf<'_>, len: usize) -> io::Result<()> {
         while self.filled < len {
-            let arrival = self.alarm.read(from, &mut self.coded.room(len)[self.filled..]).await?;
+            let room = &mut self.coded.room(len)[self.filled..];
+            let arrival = self.alarm.read(from, room, len - self.filled).await?;
             self.filled += self.count(arrival)?;
         }
         self.filled = 0;

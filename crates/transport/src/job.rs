@@ -84,7 +84,9 @@ impl Job {
         decoder.arrived = Some(self.arrived.clone());
         // The slot stays in the job, so that one that is cancelled can be asked for elsewhere.
         while let Some(slot) = &mut self.slot {
-            let written = match if decoder.is_bare() { slot.spare() } else { slot.spare_blocks() } {
+            // The cipher and the decoder write to the core's cache, and the hash takes it from there to the tier.
+            let is_from_socket = decoder.is_bare() && !from.is_encrypted();
+            let written = match if is_from_socket { slot.spare() } else { slot.spare_blocks() } {
                 Ok([]) => break,
                 Ok(spare) => match decoder.read(from, spare).await {
                     Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {

@@ -24,11 +24,9 @@ pub(crate) struct Opener {
     parcel: Parcel,
     pub stride: Stride,
     buffer: Vec<u8>,
-    /// While a parcel is being kept, records arrive here and stay, and `buffer` has only what is `opened`.
-    tape: Option<Tape>,
     /// What is left in `buffer` of a record that did not fit where it was wanted.
     opened: Range<usize>,
-    /// Where the next record begins, on the tape or else in `buffer`.
+    /// Where the next record begins.
     next: usize,
     /// Whoever forges a record gets one try.
     is_broken: bool,
@@ -38,24 +36,20 @@ enum Parcel {
     None,
     /// The link's next record has its secret.
     Due(Option<Box<dyn Room>>),
-    Open(ParcelKey, Cipher),
-}
-
-struct Tape {
-    room: Box<dyn Room>,
-    filled: usize,
+    /// Its records are copied to the room, if there is one and for as long as they fit.
+    Open(Sealed, Cipher, Option<Box<dyn Room>>),
 }
 
 impl Opener {
     /// `first` came with the end of the handshake.
     pub fn new(link: Cipher, first: Vec<u8>) -> Self {
         let (parcel, stride) = (Parcel::None, Stride::SHORT);
-        Self { link, parcel, stride, buffer: first, tape: None, opened: 0..0, next: 0, is_broken: false }
+        Self { link, parcel, stride, buffer: first, opened: 0..0, next: 0, is_broken: false }
     }
 
     /// Those that have been taken from the socket.
     pub fn unopened_bytes(&self) -> usize {
-        self.tape.as_ref().map_or(self.buffer.len(), |tape| tape.filled) - self.next
+        self.buffer.len() - self.next
     }
 
     pub fn expect_parcel(&mut self, room: Option<Box<dyn Room>>) {
@@ -66,9 +60,8 @@ impl Opener {
     /// Gives its records, if there was room for them. Fails if they hold more than has been read.
     pub fn end_parcel(&mut self) -> io::Result<Option<(Box<dyn Room>, Sealed)>> {
         match std::mem::replace(&mut self.parcel, Parcel::None) {
-            Parcel::Open(key, _) if self.opened.is_empty() && !self.is_broken => {
-                let len = self.next;
-                Ok(self.stop_tape().map(|room| (room, Sealed { key, len })))
+            Parcel::Open(sealed, _, room) if self.opened.is_empty() && !self.is_broken => {
+                Ok(room.map(|room| (room, sealed)))
             }
             _ => {
                 self.is_broken = true;
@@ -84,7 +77,7 @@ impl Opener {
         out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let polled = self.poll_content(socket, cx, out);
-        if self.opened.is_empty() && self.unopened_bytes() == 0 && self.tape.is_none() {
+        if self.opened.is_empty() && self.unopened_bytes() == 0 {
             let mut buffer = std::mem::take(&mut self.buffer);
             (self.opened, self.next) = (0..0, 0);
             if buffer.capacity() >= self.stride.buffer_bytes() {
@@ -128,38 +121,36 @@ impl Opener {
             if out.remaining() == 0 {
                 return Ok(());
             }
-            let arrived =
-                self.tape.as_ref().map_or(&self.buffer[..], |tape| &tape.room.records()[..tape.filled]);
-            let Some(header) = arrived[self.next..].first_chunk() else { return Ok(()) };
+            let Some(header) = self.buffer[self.next..].first_chunk() else { return Ok(()) };
             let len @ 1..=MAX_CONTENT_BYTES = u32::from_le_bytes(*header) as usize else {
                 return Err(Forged);
             };
             let start = self.next + HEADER_BYTES;
             let end = start + len + TAG_BYTES;
-            let Some(record) = arrived.get(start..end) else { return Ok(()) };
+            let Some(record) = self.buffer.get(start..end) else { return Ok(()) };
+            if len > out.remaining() && out.remaining() < wanted {
+                // The next read may have room for it, which saves a copy.
+                return Ok(());
+            }
             let cipher = match &mut self.parcel {
                 Parcel::None => &mut self.link,
-                Parcel::Open(_, cipher) => cipher,
+                Parcel::Open(sealed, cipher, room) => {
+                    room.take_if(|room| !room.put(sealed.len, OffTheWire(&self.buffer[self.next..end])));
+                    sealed.len += end - self.next;
+                    cipher
+                }
                 Parcel::Due(room) => {
                     let mut secret = vec![0; len];
                     self.link.open(record, &mut secret)?;
                     let (key, room) = (ParcelKey::sent_under(&self.link, &secret)?, room.take());
                     self.next = end;
-                    self.parcel = Parcel::Open(key.clone(), key.cipher());
-                    room.into_iter().for_each(|room| self.start_tape(room));
+                    self.parcel = Parcel::Open(Sealed { key: key.clone(), len: 0 }, key.cipher(), room);
                     continue;
                 }
             };
             if len <= out.remaining() {
                 cipher.open(record, out.initialize_unfilled_to(len))?;
                 out.advance(len);
-            } else if out.remaining() < wanted {
-                // The next read may have room for it, which saves a copy.
-                return Ok(());
-            } else if let Some(tape) = &self.tape {
-                self.buffer.resize(len, 0);
-                cipher.open(&tape.room.records()[start..end], &mut self.buffer)?;
-                self.opened = 0..len;
             } else {
                 cipher.open_in_place(&mut self.buffer[start..end])?;
                 self.opened = start..start + len;
@@ -174,13 +165,6 @@ impl Opener {
         socket: &mut (impl AsyncRead + Unpin),
         cx: &mut Context,
     ) -> Poll<io::Result<usize>> {
-        if let Some(Tape { room, filled }) = &mut self.tape
-            && let spare @ [_, ..] = &mut room.records_mut(OffTheWire(()))[*filled..]
-        {
-            let len = spare.len().min(self.stride.buffer_bytes());
-            return pin!(socket.read(&mut spare[..len])).poll(cx).map_ok(|count| (*filled += count, count).1);
-        }
-        self.stop_tape();
         if self.buffer.capacity() == 0 {
             self.buffer = SPARE.take();
         }
@@ -188,22 +172,5 @@ impl Opener {
         (self.opened, self.next) = (0..0, 0);
         self.buffer.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.buffer.len()));
         pin!(socket.read_buf(&mut self.buffer)).poll(cx)
-    }
-
-    /// Moves what is unopened to the start of `room`, if it fits.
-    fn start_tape(&mut self, mut room: Box<dyn Room>) {
-        let unopened = &self.buffer[self.next..];
-        let Some(place) = room.records_mut(OffTheWire(())).get_mut(..unopened.len()) else { return };
-        place.copy_from_slice(unopened);
-        (self.tape, self.opened, self.next) = (Some(Tape { room, filled: unopened.len() }), 0..0, 0);
-    }
-
-    /// Moves what is unopened back to `buffer`.
-    fn stop_tape(&mut self) -> Option<Box<dyn Room>> {
-        let Tape { room, filled } = self.tape.take()?;
-        self.buffer.clear();
-        self.buffer.extend_from_slice(&room.records()[self.next..filled]);
-        (self.opened, self.next) = (0..0, 0);
-        Some(room)
     }
 }

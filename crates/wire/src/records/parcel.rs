@@ -15,14 +15,20 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use super::Cipher;
 use super::cipher::Forged;
 
-/// Where a parcel's records arrive, and stay. They are never opened there.
+/// Where a parcel's records are kept.
 pub trait Room: Any + Send + Sync {
-    fn records(&self) -> &[u8];
-    fn records_mut(&mut self, _: OffTheWire) -> &mut [u8];
+    /// Returns false if it does not fit there.
+    fn put(&mut self, offset: usize, record: OffTheWire) -> bool;
 }
 
-/// Shows that what is to be written is just what came on an encrypted link. No other crate can make one.
-pub struct OffTheWire(pub(super) ());
+/// One record, just as it came on an encrypted link. No other crate can make one.
+pub struct OffTheWire<'a>(pub(super) &'a [u8]);
+
+impl OffTheWire<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        self.0
+    }
+}
 
 /// A whole parcel that lies at the start of a [`Room`]. All its tags were right.
 pub struct Sealed {

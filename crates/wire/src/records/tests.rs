@@ -122,12 +122,8 @@ fn records_are_as_documented_before_and_after_the_key_changes() {
 }
 
 impl Room for Vec<u8> {
-    fn records(&self) -> &[u8] {
-        self
-    }
-
-    fn records_mut(&mut self, _: OffTheWire) -> &mut [u8] {
-        self
+    fn put(&mut self, offset: usize, OffTheWire(record): OffTheWire) -> bool {
+        self.get_mut(offset..offset + record.len()).map(|place| place.copy_from_slice(record)).is_some()
     }
 }
 
@@ -162,7 +158,8 @@ fn open_parcel(
         now(|cx| opener.poll_read(socket, cx, &mut out))?;
         filled += std::num::NonZero::new(out.filled().len()).ok_or(ErrorKind::UnexpectedEof)?.get();
     }
-    Ok((content, opener.end_parcel()?.map(|(room, sealed)| (room.records()[..sealed.len].to_vec(), sealed))))
+    let records = |room: Box<dyn std::any::Any>, len| room.downcast::<Vec<u8>>().unwrap()[..len].to_vec();
+    Ok((content, opener.end_parcel()?.map(|(room, sealed)| (records(room, sealed.len), sealed))))
 }
 
 proptest! {
@@ -183,7 +180,7 @@ proptest! {
             let (read, kept) = open_parcel(&mut link, (len, read_bytes), room_bytes)?;
             prop_assert!(read == content);
             let Some((records, sealed)) = kept else {
-                prop_assert!(room_bytes < parcel.len().max(Stride::LONG.buffer_bytes()));
+                prop_assert!(room_bytes < parcel.len() - ANNOUNCEMENT_BYTES);
                 continue;
             };
             prop_assert!(records == parcel[ANNOUNCEMENT_BYTES..]);
