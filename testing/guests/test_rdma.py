@@ -153,6 +153,25 @@ def test_a_card_that_is_cut_in_mid_load_gives_way_to_tcp(agents: list[Agent], st
     until(lambda: regions(holder) == regions(fetcher) == [])
 
 
+def test_on_a_fabric_that_carries_nothing_storage_is_still_read_once(agents: list[Agent], store: str) -> None:
+    start_fleet(agents, RDMA)
+    model = hold(agents, store, 20)
+    together(lambda it: shape(it.guest, "loss 100%"), agents)
+    together(lambda it: it.load(model), agents[1:])
+    for agent in agents[1:]:
+        assert (agent.count(FROM_PEERS), agent.count(BY_RDMA)) == (model.size, 0)
+        assert agent.count(FAILURES) > 0
+
+
+def test_one_card_of_two_that_is_cut_leaves_the_rest_to_the_other(agents: list[Agent], store: str) -> None:
+    holder, fetcher = agents[:2]
+    start_fleet(agents[:2], "--encrypt false --rdma rxe1,rxe0")
+    model = hold(agents, store, 60)
+    shape(holder.guest, "loss 100%")
+    fetcher.load(model)
+    assert fetcher.count(FAILURES) == 1 and fetcher.count(BY_RDMA) > model.size / 2
+
+
 def test_a_load_goes_on_through_lost_packets(agents: list[Agent], store: str) -> None:
     holder, fetcher = agents[:2]
     start_fleet(agents[:2], RDMA)
@@ -191,7 +210,7 @@ def test_a_fetcher_that_is_killed_leaves_no_key_and_takes_up_its_load(
 def test_an_eviction_revokes_a_frozen_peers_keys_and_frees_the_memory(
     agents: list[Agent], store: str
 ) -> None:
-    """Pins would keep the pages, and the peer could go on reading them."""
+    """Pins would keep the pages, and stale keys would read them, or break the queue pair."""
     holder, fetcher = agents[:2]
     start_fleet(agents[:2], RDMA)
     model = hold(agents, store, 30)
