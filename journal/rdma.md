@@ -37,12 +37,20 @@ from alternate runs on virtual AMD EPYC cores at a load of 33 to 60 on 32, with 
 | --- | --- | --- |
 | one follower | 0.28, 0.28, 0.27 | 0.48, 0.45, 0.44 |
 | a chain of two | 0.31, 0.38, 0.30 | 0.63, 0.69, 0.67 |
+| one follower, at a load of 66 to 84 | 0.33, 0.36, 0.29 | 0.47, 0.46, 0.48 |
+| a chain of two, likewise | 0.34, 0.32, 0.34 | 0.66, 0.80, 0.69 |
 
 The very first runs, at a load of 50, gave 0.31 and 0.32. Rates mean nothing here, since the stand-in shares the cores.
+
+**So the goal was met in only five runs of these twelve.** No run was on a quiet machine. In one profile the hash took about half.
+Pages that need no zeroing are the likeliest further gain.
 
 ## Left out
 EFA, which has no reliable connections; a GPU's memory; traffic classes; relaxed ordering; placing a stream on its card's socket; and coding, which needs the cores that this spares.
 A dead fabric costs each new peer's first chunks up to 3 s. A probe before the first chunk would hide that, at the price of starting every load on TCP.
 
 ## The guests
+Three faults were planted to try the tests: a region that peers may write, a queue pair that is never destroyed, and keys that outlast an eviction. Each failed its test.
+A late READ there carries right bytes, so that test shows that the regions are gone before it arrives, and not that bytes would differ.
+
 QEMU 7.2 with a thread for each core crashed two kernels in about twenty boots, with `int3`, while they patched their own code. So each guest has one thread.
