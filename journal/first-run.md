@@ -81,6 +81,7 @@ Each was shown with the real client, and passed without `run`.
 | Files that the command saved in our snapshot, or beside the repositories, were deleted. | All that the command made moves, but for links and notes that need our copy. |
 | A later `CHAINLOAD_INCLUDE` was ignored, and the command got other files. | A pattern that finds no file fails the run. A run with no variable still gets the first run's choice. |
 | Under `--on-change`, a worker had no lease once `run` and its keeper were both killed. | The command inherits a socket in which the current leases lie unread. A plain copy could never be taken back. |
+| So had a worker under `--follow`, until the first swap. | The same, and the keeper empties the socket when the server has swapped. |
 
 ## Not built: `{}` as a real directory
 

@@ -294,6 +294,24 @@ def test_run_keeps_the_first_lease_for_a_server_that_a_launcher_has_left(cluster
     assert run.wait() == 0
 
 
+@pytest.mark.parametrize("swaps", [False, True])
+def test_a_worker_has_the_first_lease_until_a_swap_if_run_and_its_keeper_are_killed(cluster, expected, swaps):
+    (old, new, _), agent = expected, cluster.add_agent()
+    launcher = f'exec 3<&0; cat <&3 & echo $PPID > {cluster.dir}/keeper; exec "$@"'
+    run, _ = start(agent, behind=["sh", "-c", launcher, "-"])
+    if swaps:
+        tag(cluster, new)
+        wait_until(lambda: leased(agent) == {new})
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        for pid in int((cluster.dir / "keeper").read_text()), run.pid:
+            os.kill(pid, blow)
+    run.wait()
+    wait_until(lambda: not servers(agent))
+    assert agent.command("evict", old).returncode == (0 if swaps else 76)
+    run.stdin.close()
+    wait_until(lambda: not leased(agent))
+
+
 def test_a_server_that_outlives_run_keeps_its_lease_and_still_follows(cluster, expected):
     (old, new, _), agent = expected, cluster.add_agent()
     run, port = start(

@@ -201,7 +201,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let view = hub_view(&versions, &commits, &leases);
     command.envs(view.iter().flat_map(HubView::variables));
     signals::pass_on_sigpipe(&mut command);
-    let release = args.vllm.follow.then(Release::listen).transpose()?;
+    let release = args.vllm.follow.then(|| Release::listen(&leases[0])).transpose()?;
+    release.iter().try_for_each(|it| hand_down(&it.shelf))?;
     let (asked, first) = (&versions[0].model, client.arriving(&models[0], &leases[0]));
     let launch =
         vllm::Launch { asked, first, others: &models[1..], options: &options, release: release.as_ref() };

@@ -16,11 +16,7 @@ use std::{
 use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
 use parking_lot::Mutex;
-use rustix::{
-    fs::statfs,
-    io::Errno,
-    net::{RecvFlags, recv},
-};
+use rustix::{fs::statfs, io::Errno};
 
 use super::{hub_view::HubView, supervisor::keeper::changes};
 use crate::own_agent::OwnAgent;
@@ -32,7 +28,7 @@ const FOR_A_GATE: Duration = Duration::from_secs(5);
 
 pub struct Held {
     pub leases: Leases,
-    /// While there is one, the command has no copy of the first lease, and may end it.
+    /// While there is one, the command has the first lease only on a shelf, and may end it.
     pub release: Option<Release>,
     /// The keeper closes it.
     pub view: Option<HubView>,
@@ -105,7 +101,7 @@ impl Leases {
     fn restock(&self) {
         if let Some((ours, theirs)) = &*self.0.shelf.lock() {
             _ = changes::shelve(ours, &self.all());
-            _ = recv(theirs, &mut [0], RecvFlags::DONTWAIT);
+            changes::unshelve(theirs);
         }
     }
 
@@ -168,23 +164,33 @@ pub struct Release {
     word: String,
     #[serde(skip)]
     socket: UnixDatagram,
+    /// A [shelf](Leases::shelf) with just the first lease, for the command to inherit.
+    #[serde(skip)]
+    pub shelf: UnixDatagram,
 }
 
 impl Release {
-    pub fn listen() -> io::Result<Self> {
+    pub fn listen(first: &Lease) -> io::Result<Self> {
         let address = format!("chainload-run-{}", unguessable()?);
         let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&address)?)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { address, word: unguessable()?, socket })
+        let (ours, shelf) = UnixDatagram::pair()?;
+        changes::shelve(&ours, &[first])?;
+        Ok(Self { address, word: unguessable()?, socket, shelf })
     }
 
-    /// Its descriptor and its word, for the keeper, which does the listening.
-    pub fn order(&self) -> (RawFd, String) {
-        (self.socket.as_raw_fd(), self.word.clone())
+    /// Its socket, its shelf and its word, for the keeper, which does the listening.
+    pub fn order(&self) -> ([RawFd; 2], String) {
+        ([self.socket.as_raw_fd(), self.shelf.as_raw_fd()], self.word.clone())
     }
 
-    pub fn adopt(socket: OwnedFd, word: String) -> Self {
-        Self { address: String::new(), word, socket: socket.into() }
+    pub fn adopt(socket: OwnedFd, shelf: OwnedFd, word: String) -> Self {
+        Self { address: String::new(), word, socket: socket.into(), shelf: shelf.into() }
+    }
+
+    /// Takes the lease back from all who have inherited it.
+    pub fn finish(self) {
+        changes::unshelve(&self.shelf);
     }
 
     pub fn has_come(&self) -> bool {

@@ -10,7 +10,6 @@ use std::{
         fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
         unix::net::UnixDatagram,
     },
-    sync::Arc,
 };
 
 use chainload_client::{CheckOrder, Lease};
@@ -18,7 +17,7 @@ use rustix::{
     cmsg_space,
     net::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-        SendFlags, recvmsg, sendmsg,
+        SendFlags, recv, recvmsg, sendmsg,
     },
 };
 
@@ -36,9 +35,14 @@ pub fn add(keeper: &UnixDatagram, lease: &Lease) -> io::Result<()> {
     send(keeper, &text, &[lease.as_fd()])
 }
 
-/// All in one message, which a read of one byte drops.
-pub fn shelve(shelf: &UnixDatagram, leases: &[Arc<Lease>]) -> io::Result<()> {
+/// All in one message.
+pub fn shelve(shelf: &UnixDatagram, leases: &[impl AsFd]) -> io::Result<()> {
     send(shelf, &[0], &Vec::from_iter(leases.iter().map(|it| it.as_fd())))
+}
+
+/// Drops the leases that were shelved first.
+pub fn unshelve(shelf: &UnixDatagram) {
+    _ = recv(shelf, &mut [0], RecvFlags::DONTWAIT);
 }
 
 fn send(socket: &UnixDatagram, text: &[u8], locks: &[BorrowedFd]) -> io::Result<()> {

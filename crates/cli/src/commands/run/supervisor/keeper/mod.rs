@@ -55,7 +55,7 @@ struct Orders {
     /// Each with its gate's device.
     leases: Vec<(RawFd, CheckOrder, Option<RawFd>)>,
     changes: RawFd,
-    release: Option<(RawFd, String)>,
+    release: Option<([RawFd; 2], String)>,
     /// The lock and the path of a view of the hub's cache.
     view: Option<(RawFd, OsString)>,
 }
@@ -106,8 +106,9 @@ impl Keeper {
         let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
         let handed = Vec::from_iter(
             handed
-                .chain([Some(orders.changes), orders.release.map(|it| it.0), orders.view.map(|it| it.0)])
-                .flatten(),
+                .chain([Some(orders.changes), orders.view.map(|it| it.0)])
+                .flatten()
+                .chain(orders.release.iter().flat_map(|it| it.0)),
         );
         let divide = move || {
             let keeper = getpid();

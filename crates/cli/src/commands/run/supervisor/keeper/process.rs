@@ -58,8 +58,9 @@ pub fn serve(line: Line) -> io::Result<()> {
     let locks = leases.iter().map(|it| inherited::take(it.0).ok_or(io::ErrorKind::NotFound));
     let locks = locks.collect::<Result<Vec<_>, _>>()?;
     let devices = Vec::from_iter(leases.iter().map(|it| it.2.and_then(inherited::take)));
-    let release =
-        release.and_then(|(socket, word)| Some(Release::adopt(inherited::take(socket)?.into(), word)));
+    let release = release.and_then(|([socket, shelf], word)| {
+        Some(Release::adopt(inherited::take(socket)?.into(), inherited::take(shelf)?.into(), word))
+    });
     let changes = inherited::take(changes).ok_or(io::ErrorKind::NotFound)?;
     let view = view.map(|(lock, path)| (inherited::take(lock), path));
     // Before the record locks are taken, which any close of their files would end.
@@ -91,7 +92,8 @@ pub fn serve(line: Line) -> io::Result<()> {
     let mut message = None;
     while keeping.reap() {
         message.take().into_iter().for_each(|it| keeping.obey(it));
-        if keeping.release.take_if(|it| it.has_come()).is_some() {
+        if let Some(release) = keeping.release.take_if(|it| it.has_come()) {
+            release.finish();
             keeping.leases.remove(0);
             keeping.tell(RELEASED, 0);
         }
