@@ -82,6 +82,7 @@ Each was shown with the real client, and passed without `run`.
 | A later `CHAINLOAD_INCLUDE` was ignored, and the command got other files. | A pattern that finds no file fails the run. A run with no variable still gets the first run's choice. |
 | Under `--on-change`, a worker had no lease once `run` and its keeper were both killed. | The command inherits a socket in which the current leases lie unread. A plain copy could never be taken back. |
 | So had a worker under `--follow`, until the first swap. | The same, and the keeper empties the socket when the server has swapped. |
+| A view that a reboot had left was never closed, so what the command had saved stayed hidden. | On the machine's own disk, its lock alone decides. On a shared one it stays, since a machine's id and name may be a clone's. |
 
 ## Not built: `{}` as a real directory
 

@@ -15,7 +15,7 @@ from typing import Any
 
 import pytest
 from checks import NO_SUCH_VERSION, assert_fails, checkpoint, read_folder, size
-from conftest import BINARY, Cluster, wait_until
+from conftest import BINARY, Cluster, require, wait_until
 from hub import Hub
 from test_hub import hub as hub
 
@@ -182,6 +182,29 @@ def test_the_next_run_clears_what_kills_have_left(hub: Hub, machine: Machine) ->
     copies = [it.relative_to(machine.store) for it in machine.store.glob("chainload-uploads/org/llama/*")]
     listed = subprocess.check_output([BINARY, "versions", "--store", machine.store, "--json"], text=True)
     assert all(json.dumps(str(it)) in listed for it in copies)
+
+
+def test_a_view_from_before_a_reboot_is_closed_unless_its_disk_may_be_shared(
+    hub: Hub, machine: Machine
+) -> None:
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    hub.push("org/llama", checkpoint())
+    (boot := machine.home / "boot").write_text("earlier")
+    script = f'mount --bind {boot} /proc/sys/kernel/random/boot_id && exec "$@"'
+    words = [BINARY, "run", URL, "--", "sh", "-c", 'echo saved | tee "$HF_HUB_CACHE/notes"; cat']
+    machine.run(URL, "--", "true")
+    with subprocess.Popen(
+        ["unshare", "--mount", "sh", "-c", script, "-", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as run:
+        assert run.stdout and run.stdout.readline()
+        wait_until((next(machine.cache.iterdir()) / "notes").exists)
+        for blow in signal.SIGSTOP, signal.SIGKILL:
+            machine.kill(set(machine.processes()) - set(machine.agents()), blow)
+    wait_until(lambda: list(machine.processes()) == machine.agents())
+    machine.run(URL, "--", "true")
+    kind = subprocess.check_output(["stat", "-f", "-c", "%T", machine.cache], text=True).strip()
+    is_own = kind in ["ext2/ext3", "xfs", "btrfs", "zfs", "f2fs", "overlayfs"]
+    assert (os.listdir(machine.cache) == ["notes"]) == is_own
 
 
 def test_a_run_restarts_its_agent_if_that_is_killed(hub: Hub, machine: Machine) -> None:

@@ -21,6 +21,8 @@ use crate::locked_folder::{self, entries};
 
 /// The file in a view that has its [`Contents`], and the folder of the user's branches that ours hide.
 const CONTENTS: &str = ".chainload";
+/// The kernel's numbers for ext4, XFS, Btrfs, ZFS, F2FS and overlays, which no two machines mount at once.
+const OWN_DISKS: [u32; 6] = [0xEF53, 0x5846_5342, 0x9123_683E, 0x2FC1_2FC1, 0xF2F5_2010, 0x794C_7630];
 
 pub struct HubView {
     pub path: PathBuf,
@@ -43,9 +45,12 @@ struct Contents {
 impl HubView {
     pub fn open(snapshots: &[Snapshot]) -> io::Result<Self> {
         let cache = users_cache()?;
-        // Machines may share a cache, and cannot see each other's locks.
-        let prefix = format!(".chainload-{}-", fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim());
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let make_in = |parent: &Path| {
+            // Machines may share a cache, and cannot see each other's locks. So a view is named for its boot, unless it
+            // is on the machine's own disk, where all who close such views see the same locks.
+            let prefix =
+                format!(".chainload-{}-", if is_on_own_disk(parent) { "local" } else { boot.trim() });
             let is_a_view = |path: &PathBuf| name_of(path).starts_with(&prefix);
             for view in entries(parent).filter(is_a_view) {
                 locked_folder::take_if_unused(&view).into_iter().for_each(|_lock| close(&view));
@@ -169,6 +174,11 @@ fn users_cache() -> io::Result<PathBuf> {
         places.iter().find_map(|(name, below)| Some(chainload_store::path_in_variable(name)?.join(below)));
     let usual = || Some(env::home_dir()?.join(".cache/huggingface/hub"));
     absolute(named.or_else(usual).ok_or_else(|| io::Error::other("HOME is not set"))?)
+}
+
+fn is_on_own_disk(folder: &Path) -> bool {
+    let found = folder.ancestors().find_map(|it| rustix::fs::statfs(it).ok());
+    found.is_some_and(|it| OWN_DISKS.contains(&(it.f_type as u32)))
 }
 
 /// It follows no link.
