@@ -11,7 +11,7 @@ It passed the original case (31% free, newest version on disk), and a separate t
 **Chosen: look when a copy is about to be written** (`cache/src/disk/room.rs`). The cap stays. A copy that would pass the room evicts idle copies, or fails as on a full disk, which is already counted and tried again.
 The two cases now give 51% used, and a rollout that is staged 15 s after the disk is cleared.
 
-A prefetch first evicted only idle copies here, so a later rollout never displaced an earlier one. It now evicts by its rank, as for the cap. Declared pins [still go by the cap](bugs/D42-declared-pin-keeps-a-small-disk.md).
+A prefetch first evicted only idle copies here, so a later rollout never displaced an earlier one. It now evicts by its rank, as for the cap. Declared pins [give way by the room last found](bugs/D42-declared-pin-keeps-a-small-disk.md).
 
 **Not chosen:** giving room back when other files grow. One full disk would then empty the tier. And a strict 15% would turn the tier off on any crowded laptop, so it may always have 1%.
 

@@ -70,6 +70,13 @@ impl Manager {
         on.map(|tier| TierUsage { tier, cap_bytes: caps[tier], used_bytes: used[tier] }).collect()
     }
 
+    /// The disk tier's usage with its file system's room for a cap, if that was less when a copy was last to be written.
+    pub fn short_disk(&self) -> Option<TierUsage> {
+        let room = self.ledger.lock().tiers.disk_room?;
+        let disk = self.usage().into_iter().find(|it| it.tier == Tier::Disk && room < it.cap_bytes)?;
+        Some(TierUsage { cap_bytes: room, ..disk })
+    }
+
     pub fn capacity(&self) -> Capacity {
         let tiers = &self.ledger.lock().tiers;
         Capacity { caps: tiers.caps.0, granules: tiers.granules.0, can_spread: tiers.can_spread }

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use super::{
     Ours, Rollouts,
     plan::{self, Attempt},
+    standing::Standing,
 };
 use crate::order::{Subject, Wish};
 
@@ -33,6 +34,11 @@ impl Rollouts {
         let mut declared = Vec::from_iter(ours.iter().filter(|it| it.rollout.declared.is_some()).cloned());
         if declared.iter().any(|it| it.rollout.pin) {
             let (standings, mut caps) = (self.standings(&declared), self.caps());
+            // Only the pins go by the disk's real room. It changes, so no rollout is refused for it.
+            let short_disk = self.cache.manage().short_disk();
+            if let Some(disk) = &short_disk {
+                caps.disk_bytes = disk.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk());
+            }
             let is_declared = |digest| declared.iter().any(|it| it.rollout.model.digest == digest);
             let copies = self.cache.manage().versions().into_iter();
             for (tier, bytes) in
@@ -47,10 +53,12 @@ impl Rollouts {
             }
             let granules = self.cache.manage().capacity().granules;
             let mut wants = Vec::from_iter(standings.iter().map(|it| (it.want(), it.slack(granules))));
-            // One that is to be pinned would be staged again.
-            for (_, (want, _)) in
-                standings.iter().zip(&mut wants).filter(|(it, _)| it.rollout.pin && it.is_displaced())
-            {
+            // One that is to be pinned would be staged again, and so would one that the disk had no room for.
+            let comes_again = |it: &Standing| {
+                it.rollout.pin && it.is_displaced()
+                    || it.is_to_be_retried() && !it.has_room(short_disk.as_slice(), granules)
+            };
+            for (_, (want, _)) in standings.iter().zip(&mut wants).filter(|(it, _)| comes_again(it)) {
                 want.attempt = Attempt::Unfinished;
             }
             for (it, higher) in declared.iter().zip(plan::in_the_way(&wants, caps)) {

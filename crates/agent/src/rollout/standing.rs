@@ -139,6 +139,11 @@ impl<'a> Standing<'a> {
         matches!(self.state.outcome, Some(Ok(()))) && !self.is_whole()
     }
 
+    /// It has failed since its manifest came, for a cause that may pass.
+    pub fn is_to_be_retried(&self) -> bool {
+        self.state.retry.is_some() && self.state.part.is_some()
+    }
+
     /// Whether it is owed its room, whatever readers have left there.
     pub fn is_to_be_pinned(&self) -> bool {
         self.rollout.pin && self.state.keeps_out.is_none() && !matches!(self.state.pin, Some(Err(_)))

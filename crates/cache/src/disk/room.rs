@@ -46,9 +46,10 @@ impl Disk {
             let mut ledger = self.ledger.lock();
             ledger.refresh();
             let ours = ledger.used()[Tier::Disk].saturating_sub(all);
+            let room = room_for_tier(ours, Usage { size, used, available });
+            ledger.tiers.disk_room = Some(room);
             let mut plan = ledger.plan(Placement::Only(Tier::Disk), evicts_as.unwrap_or(Asker::IdleBackup));
             plan.candidates.retain(|it| it.id != copy.id);
-            let room = room_for_tier(ours, Usage { size, used, available });
             let excess = plan.used[Tier::Disk].saturating_sub(room);
             match (plan.idle_victims(|freed| freed[Tier::Disk] >= excess), evicts_as) {
                 _ if excess == 0 => return Ok(()),

@@ -112,6 +112,8 @@ pub struct Tiers {
     pub(crate) watchdog: Arc<Watchdog>,
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
     pub(crate) disk_trouble: Option<String>,
+    /// What its file system had for the disk tier, when a copy was last about to be written.
+    pub(crate) disk_room: Option<u64>,
     pub(crate) disk_config: Option<TierConfig>,
     pub(crate) gate: Gate,
     /// As of the latest second.
@@ -139,6 +141,7 @@ impl Tiers {
             accel,
             watchdog,
             disk_trouble: None,
+            disk_room: None,
             disk_config: config.disk.clone(),
             gate_answers: !config.gate.is_a_service() || config.gate.trouble().is_none(),
             gate: config.gate,

@@ -1,7 +1,6 @@
 //! Tiers on a machine that has less room than their caps say.
 
 use anyhow::Result;
-use chainload_abilities::known_bug;
 use chainload_lab::wait_until;
 use chainload_model::Tier;
 
@@ -71,8 +70,8 @@ fn so_does_a_declaration_that_is_above_a_pinned_one() -> Result<()> {
     let low = declare("low")?;
     wait_until("the first is pinned", || is_pinned(&low))?;
     let high = declare("high")?;
-    wait_until("it wins or fails", || is_pinned(&high) || host.log().contains("No space left"))?;
-    known_bug("D42", "the pin keeps the disk", || assert!(is_pinned(&high), "the pin keeps the disk"));
+    wait_until("the second is pinned", || is_pinned(&high))?;
+    assert!(!is_pinned(&low));
     Ok(())
 }
 
