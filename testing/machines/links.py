@@ -163,6 +163,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=100e6, help="of each link, in bytes a second")
     parser.add_argument("--bytes", type=float, default=1200e6)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--chunk", default="4MiB")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--one-subnet", action="store_true")
     args = parser.parse_intermixed_args()
@@ -180,7 +181,7 @@ def time_case(it: Fleet, case: str, args: argparse.Namespace) -> str:
     }
     it.wire(args.one_subnet)
     it.start(int(links))
-    it.publish(int(args.bytes), "4MiB")
+    it.publish(int(args.bytes), args.chunk)
     rate = max(int(links), 1) * args.rate
     if not fault:
         return f"{it.load():.2f} s\tfloor {args.bytes / rate:.2f}"
