@@ -30,8 +30,6 @@ const TICK: Duration = Duration::from_millis(25);
 const IDLE: Duration = Duration::from_secs(5);
 /// After this, TCP would wait ever longer to try again.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Less, as of a small adapter, is not worth a handshake and a thread for each link.
-const WORTH_BYTES: u64 = 8 << 20;
 
 /// Dropping it aborts its fetches.
 pub struct Spread {
@@ -53,7 +51,6 @@ struct Links {
     links: Vec<Link>,
     pairing: Pairing,
     opened: u64,
-    asked_bytes: u64,
     is_contested: bool,
 }
 
@@ -76,9 +73,8 @@ impl Transport for Spread {
         self.task.take_if(|(inputs, _)| inputs.is_closed());
         let (inputs, _) = self.task.get_or_insert_with(|| {
             let (inputs, taken) = mpsc::unbounded_channel();
-            let (source, (links, pairing, opened, asked_bytes)) = (self.source.clone(), Default::default());
-            let links =
-                Links { source, inputs: inputs.clone(), links, pairing, opened, asked_bytes, is_contested };
+            let (source, (links, pairing, opened)) = (self.source.clone(), Default::default());
+            let links = Links { source, inputs: inputs.clone(), links, pairing, opened, is_contested };
             (inputs, AbortOnDropHandle::new(tokio::spawn(links.run(taken))))
         });
         _ = inputs.send(Input::Fetch(job, is_contested));
@@ -109,7 +105,7 @@ impl Links {
                 _ = ticks.tick(), if is_busy => self.close_stuck(began.elapsed()),
                 () = tokio::time::sleep_until(last_input + IDLE), if !is_busy => return,
             }
-            if self.asked_bytes >= WORTH_BYTES && next_search <= Instant::now() {
+            if next_search <= Instant::now() {
                 next_search = Instant::now() + TICK;
                 let (peer, _, tcp) = &self.source;
                 for pair in self.pairing.poll(tcp.caller.dialer.cards().pairs(*peer), began.elapsed()) {
@@ -123,7 +119,6 @@ impl Links {
         let place = |number| self.links.iter().position(|link| link.number == number);
         match input {
             Input::Fetch(job, is_contested) => {
-                self.asked_bytes += u64::from(job.chunk.len);
                 self.is_contested = is_contested;
                 self.ask(job, false, now);
             }

@@ -14,6 +14,9 @@ use chainload_traffic::{Count, NodeTraffic};
 pub use self::pipe::Pipe;
 use crate::{call::Caller, codings::Codings, links::Spread, serving::Serving, transport::Transport};
 
+/// A smaller version is not worth a handshake and a thread for each link.
+const SPREAD_BYTES: u64 = 16 << 20;
+
 /// What all of an agent's chunk streams share.
 pub struct Tcp {
     pub(crate) caller: Arc<Caller>,
@@ -44,9 +47,10 @@ impl Tcp {
 
     /// It connects with its first fetch.
     pub fn open(self: &Arc<Self>, peer: SocketAddr, version: Digest) -> Box<dyn Transport> {
-        match self.caller.dialer.cards().own() {
-            [] => Box::new(Pipe::new(peer, version, self.clone())),
-            _ => Box::new(Spread::new(peer, version, self.clone())),
+        let is_large = || self.cache.manifest(version).is_none_or(|it| it.total_bytes() >= SPREAD_BYTES);
+        match !self.caller.dialer.cards().own().is_empty() && is_large() {
+            true => Box::new(Spread::new(peer, version, self.clone())),
+            false => Box::new(Pipe::new(peer, version, self.clone())),
         }
     }
 }
