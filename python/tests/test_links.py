@@ -4,7 +4,9 @@ import json
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -72,6 +74,34 @@ def test_a_load_goes_on_without_a_card_and_takes_it_back(fleet: links.Fleet, nod
     fleet.start(4)
     fleet.publish(SIZE, "256KiB")
     fleet.load(meanwhile)
+
+
+def test_cards_that_drop_large_packets_give_way_to_the_nodes_own_address(fleet: links.Fleet) -> None:
+    """As behind a switch that lacks jumbo frames. A shaper drops what is larger than its bucket."""
+    fleet.wire(is_one_subnet=False)
+    fleet.start(0, "--interfaces=eth1,eth2,eth3")
+    for card in (1, 2, 3):
+        fleet.switch.shell(f"tc qdisc replace dev p1-{card} root tbf rate 1gbit burst 2000 latency 50ms")
+    fleet.publish(SIZE // 2, "256KiB")
+    fleet.load()
+    assert sum(counts(fleet, "losses")) > 0 == sum(counts(fleet))
+
+
+def test_a_nearer_machine_with_the_address_of_a_peers_card_does_not_take_its_calls(
+    fleet: links.Fleet,
+) -> None:
+    """Each node has a network of its own, with the same addresses. A call between them is late."""
+    fleet.wire(is_one_subnet=False)
+    for number, node in enumerate(fleet.nodes):
+        fleet.cut(number, 1)
+        node.shell("ip address flush dev eth1; ip address add 10.0.1.9/24 dev eth1")
+    fleet.start(0, "--interfaces=eth1")
+    fleet.cut(1, 0)
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(fleet.command, 0, "status", "--json")
+        time.sleep(0.5)
+        fleet.cut(1, 0, is_cut=False)
+    assert len(json.loads(status.result())["nodes"]) == 2
 
 
 def test_doctor_names_idle_cards_and_a_subnet_that_needs_settings(fleet: links.Fleet) -> None:

@@ -97,7 +97,7 @@ impl Caller {
         tell: impl Fn(Sign),
     ) -> io::Result<Connection> {
         let began = Instant::now();
-        let tcp = step(self.reach(peer)).await.inspect_err(|error| {
+        let reached = step(self.reach(peer)).await.inspect_err(|error| {
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 tell(Sign::Stopped);
             }
@@ -117,7 +117,7 @@ impl Caller {
         };
         let introduced = tokio::select! {
             biased;
-            introduced = timeout(patience + allowance, self.introduce(tcp, peer)) => introduced?,
+            introduced = timeout(patience + allowance, self.introduce(reached, peer)) => introduced?,
             never = watch => never,
         };
         let connection = introduced.map_err(|error| match error {
@@ -146,36 +146,47 @@ impl Caller {
         });
     }
 
-    /// The card with either node's own address may be dead, so the others follow, one by one. Only their success counts.
-    async fn reach(&self, peer: SocketAddr) -> io::Result<TcpStream> {
+    /// The card with either node's own address may be dead, so the others follow, one by one. Only their success counts,
+    /// and that takes a handshake: a nearer machine may have the same address as a card of the peer's.
+    async fn reach(&self, peer: SocketAddr) -> io::Result<Reached> {
         let find_room = || FURTHER_TRIES.try_acquire().ok().zip(self.room_for_stream(1).ok());
         let pairs = self.dialer.cards().pairs(peer).into_iter().take(MAX_DETOURS);
         let detours = FuturesUnordered::from_iter(pairs.zip(0..).map(|(pair, turn)| async move {
             sleep(DETOUR.0 + DETOUR.1 * turn).await;
             let _room = find_room()?;
-            self.dialer.connect_by(pair).await.ok()
+            self.dialer.dial_by(pair, peer).await.ok().map(Reached::Agent)
         }));
         let mut detours = detours.filter_map(std::future::ready);
         tokio::select! {
             biased;
             direct = race(|| self.dialer.connect(peer), find_room) => match direct {
                 Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => detours.next().await.ok_or(error),
-                answer => answer,
+                answer => answer.map(Reached::Kernel),
             },
-            Some(tcp) = detours.next() => Ok(tcp),
+            Some(reached) = detours.next() => Ok(reached),
         }
     }
 
     /// Until our first packet comes, a listener cannot tell us from a flood, and may drop us. That says nothing of its health.
-    async fn introduce(&self, mut tcp: TcpStream, peer: SocketAddr) -> Result<Connection, WireError> {
-        for _ in 0..REDIALS {
-            match self.dialer.introduce_to(tcp, peer).await {
-                Err(WireError::Io(_)) => tcp = self.reach(peer).await?,
+    async fn introduce(&self, mut reached: Reached, peer: SocketAddr) -> Result<Connection, WireError> {
+        let mut redials = 0..REDIALS;
+        loop {
+            let outcome = match reached {
+                Reached::Kernel(tcp) => self.dialer.introduce_to(tcp, peer).await,
+                Reached::Agent(connection) => Ok(connection),
+            };
+            match outcome {
+                Err(WireError::Io(_)) if redials.next().is_some() => reached = self.reach(peer).await?,
                 outcome => return outcome,
             }
         }
-        self.dialer.introduce_to(tcp, peer).await
     }
+}
+
+/// What has answered a call so far.
+enum Reached {
+    Kernel(TcpStream),
+    Agent(Connection),
 }
 
 /// A network spreads connections over its links by their ports, so where one try hears nothing, the next may get through.

@@ -1,7 +1,8 @@
 //! Fetching from one peer over several links, each a pair of cards with a [`Pipe`] of its own.
 //!
 //! `pairing` finds the links, and `pace` shares the chunks among them. A link that fails or is stuck is closed, its chunks are
-//! asked for on the others, and it is tried again. While there is none, chunks come from the peer's own address.
+//! asked for on the others, and it is tried again. Until a link has delivered, it gets one chunk at a time, and none that
+//! was given back: a card may pass a handshake and drop larger packets. What no link takes comes from the peer's own address.
 
 pub mod numa;
 mod pace;
@@ -52,6 +53,8 @@ struct Links {
     pairing: Pairing,
     opened: u64,
     is_contested: bool,
+    /// The last speed that was known of the best link.
+    best: Option<f64>,
 }
 
 struct Link {
@@ -60,6 +63,7 @@ struct Link {
     pair: Option<Pair>,
     pipe: Pipe,
     pace: Pace,
+    has_delivered: bool,
 }
 
 impl Spread {
@@ -73,8 +77,8 @@ impl Transport for Spread {
         self.task.take_if(|(inputs, _)| inputs.is_closed());
         let (inputs, _) = self.task.get_or_insert_with(|| {
             let (inputs, taken) = mpsc::unbounded_channel();
-            let (source, (links, pairing, opened)) = (self.source.clone(), Default::default());
-            let links = Links { source, inputs: inputs.clone(), links, pairing, opened, is_contested };
+            let (source, (links, pairing, opened, best)) = (self.source.clone(), Default::default());
+            let links = Links { source, inputs: inputs.clone(), links, pairing, opened, is_contested, best };
             (inputs, AbortOnDropHandle::new(tokio::spawn(links.run(taken))))
         });
         _ = inputs.send(Input::Fetch(job, is_contested));
@@ -120,11 +124,12 @@ impl Links {
         match input {
             Input::Fetch(job, is_contested) => {
                 self.is_contested = is_contested;
-                self.ask(job, false, now);
+                self.ask(job, None, now);
             }
             Input::Ended(number, len) => {
                 let Some(place) = place(number) else { return };
-                let Link { pace, pair, .. } = &mut self.links[place];
+                let Link { pace, pair, has_delivered, .. } = &mut self.links[place];
+                *has_delivered = true;
                 pace.handle_delivered(len, now);
                 if let Some(pair) = pair {
                     self.source.2.caller.dialer.cards().own()[pair.ours]
@@ -134,7 +139,7 @@ impl Links {
             }
             // We closed it, so nothing is known against the peer.
             Input::Returned(number, job, has_failed) if place(number).is_none() => {
-                self.ask(job, has_failed, now)
+                self.ask(job, Some(has_failed), now)
             }
             // If a second link fails the job, or the only one does, the trouble is the peer's, and the session is told.
             Input::Returned(number, job, has_failed) => {
@@ -143,31 +148,35 @@ impl Links {
                     self.close(place, now);
                 } else {
                     self.links[place].pace.handle_withdrawn(job.chunk.len);
-                    if self.links.len() == 1 {
+                    if !self.has_sound_pair() {
                         return;
                     }
                 }
                 if !has_failed {
-                    self.ask(job, true, now);
+                    self.ask(job, Some(true), now);
                 }
             }
         }
     }
 
-    fn ask(&mut self, mut job: Job, has_failed: bool, now: Duration) {
-        let paired =
-            Vec::from_iter(self.links.iter().enumerate().filter_map(|(at, it)| Some((at, it.pair?))));
+    /// A job that was `returned` comes with whether a link had failed it.
+    fn ask(&mut self, mut job: Job, returned: Option<bool>, now: Duration) {
+        let is_fit = |link: &Link| link.has_delivered || link.pace.is_idle() && returned.is_none();
+        let fit = self.links.iter().enumerate().filter(|(_, link)| is_fit(link));
+        let paired = Vec::from_iter(fit.filter_map(|(at, it)| Some((at, it.pair?))));
         // Every node gives a chunk the same home, so a relay sends it on by a card beside its pages.
         let nodes = BTreeSet::from_iter(paired.iter().map(|(_, pair)| pair.theirs.numa_node));
         let home = nodes.iter().nth(job.id as usize % nodes.len().max(1));
         let paces =
             paired.iter().map(|(at, pair)| (self.links[*at].pace, Some(&pair.theirs.numa_node) == home));
         let chosen = pace::soonest(&Vec::from_iter(paces), job.chunk.len, now).map(|it| paired[it].0);
-        if self.links.is_empty() {
-            self.open(None);
-        }
-        let (link, inputs) = (&mut self.links[chosen.unwrap_or(0)], self.inputs.clone());
-        let (number, len) = (link.number, job.chunk.len);
+        let chosen =
+            chosen.or_else(|| self.links.iter().position(|it| it.pair.is_none())).unwrap_or_else(|| {
+                self.open(None);
+                self.links.len() - 1
+            });
+        let (link, inputs) = (&mut self.links[chosen], self.inputs.clone());
+        let (number, len, has_failed) = (link.number, job.chunk.len, returned == Some(true));
         job.watch(move |returned| {
             _ = inputs.send(
                 returned.map_or(Input::Ended(number, len), |job| Input::Returned(number, job, has_failed)),
@@ -181,15 +190,25 @@ impl Links {
         let (peer, version, tcp) = self.source.clone();
         self.opened += 1;
         let pipe = Pipe::new(peer, version, tcp).by(pair);
-        self.links.push(Link { number: self.opened, pair, pipe, pace: Pace::default() });
+        self.links.push(Link {
+            number: self.opened,
+            pair,
+            pipe,
+            pace: Pace::default(),
+            has_delivered: false,
+        });
+    }
+
+    fn has_sound_pair(&self) -> bool {
+        self.links.iter().any(|link| link.pair.is_some() && link.has_delivered)
     }
 
     /// The last way to a peer is left to the patience of its pipe.
     fn close_stuck(&mut self, now: Duration) {
-        let best = pace::best_speed(self.links.iter().map(|link| link.pace), now);
+        self.best = pace::best_speed(self.links.iter().map(|link| link.pace), now).or(self.best);
         for place in (0..self.links.len()).rev() {
             let link = &self.links[place];
-            if link.pace.is_stuck(best, now) && (link.pair.is_some() || self.links.len() > 1) {
+            if link.pace.is_stuck(self.best, now) && (link.pair.is_some() || self.has_sound_pair()) {
                 self.close(place, now);
             }
         }
