@@ -7,24 +7,23 @@
 mod alone;
 mod directory;
 mod driver;
+mod error;
 mod etcd;
 mod keeper;
 mod kubernetes;
 pub mod memory;
+mod peer;
 mod publisher;
 mod record;
 
 use std::{
     collections::HashSet,
-    io,
-    net::SocketAddr,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use chainload_wire::Security;
-use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::AbortHandle, time::timeout};
 
 use crate::{
@@ -34,37 +33,21 @@ use crate::{
     etcd::Etcd,
     keeper::Keeper,
     kubernetes::Kubernetes,
+    peer::{MAX_PEERS, check_label, escape, unescape},
     publisher::{Reporter, Term},
 };
 pub use crate::{
     driver::{Labels, Roster},
+    error::RegistryError,
     etcd::{EtcdConfig, EtcdLogin},
     kubernetes::KubernetesConfig,
+    peer::{Peer, View},
     record::{Edit, FleetId, Wishes},
 };
 
-/// The most members of its domain that an agent follows, and the most seats. A fleet of 10,000 may be all in one domain.
-const MAX_PEERS: usize = 16_384;
 /// A directory on a sound disk is read well within this.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Peer {
-    pub node: String,
-    pub domain: String,
-    pub addr: SocketAddr,
-}
-
-/// Most senior first. No address appears twice in a list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct View {
-    /// This agent's domain, always including the agent itself.
-    pub members: Vec<Peer>,
-    /// Each domain's senior member, in the order in which they stand for fleet planner. Most agents know
-    /// only the councils: the fleet's, and then those of their own sites.
-    pub seats: Vec<Peer>,
-}
 
 #[derive(Clone)]
 pub struct RegistryConfig {
@@ -83,20 +66,6 @@ pub enum Backend {
     Kubernetes(KubernetesConfig),
     Directory(PathBuf),
     Alone,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum RegistryError {
-    #[error("{0}")]
-    Invalid(String),
-    #[error("cannot use {}: {cause}", path.display())]
-    File { path: PathBuf, cause: io::Error },
-    #[error("etcd is unavailable: {0}")]
-    Etcd(String),
-    #[error("the Kubernetes API is unavailable: {0}")]
-    Kubernetes(String),
-    #[error("it did not confirm the change, which may yet take effect ({0})")]
-    Unconfirmed(Box<Self>),
 }
 
 /// One agent's membership. Dropping the last clone ends it as a crash would.
@@ -273,41 +242,4 @@ impl Drop for Inner {
     fn drop(&mut self) {
         self.membership.abort();
     }
-}
-
-impl Peer {
-    /// A domain's name is a path, as in `zone-a/rack-17`. These are its parts but the last.
-    pub fn site(&self) -> Vec<String> {
-        self.domain.rsplit_once('/').iter().flat_map(|(site, _)| site.split('/')).map(str::to_owned).collect()
-    }
-
-    /// What the names of all domains begin with, in the fleet and then in each site that this peer lies in.
-    fn scopes(&self) -> impl Iterator<Item = &str> {
-        [""].into_iter().chain(self.domain.match_indices('/').map(|(at, _)| &self.domain[..=at]))
-    }
-}
-
-impl View {
-    fn alone(me: &Peer) -> Self {
-        Self { members: vec![me.clone()], seats: vec![me.clone()] }
-    }
-}
-
-fn check_label(what: &str, label: &str) -> Result<(), RegistryError> {
-    if label.is_empty() || escape(label).len() > 253 || label.contains(char::is_control) {
-        return Err(RegistryError::Invalid(format!(
-            "{what} must be 1 to 253 printable bytes, not {label:?}"
-        )));
-    }
-    Ok(())
-}
-
-/// Makes a label fit for one part of a key or a path.
-fn escape(label: &str) -> String {
-    let escaped = label.replace('%', "%25").replace('/', "%2F");
-    escaped.strip_prefix('.').map_or(escaped.clone(), |rest| format!("%2E{rest}"))
-}
-
-fn unescape(part: &str) -> String {
-    part.replace("%2E", ".").replace("%2F", "/").replace("%25", "%")
 }

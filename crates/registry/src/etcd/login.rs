@@ -12,7 +12,6 @@ use tokio::{
 use tonic::{Code, Status};
 
 use super::{
-    EtcdLogin,
     client::{AUTHENTICATE, Client, Token, is_silence},
     messages::{Authenticate, Authenticated},
 };
@@ -144,5 +143,17 @@ async fn await_silence(client: Client) -> Result<Infallible, Status> {
             Err(status) if status.code() == Code::DeadlineExceeded => return Err(status),
             _ => {}
         }
+    }
+}
+
+#[derive(Clone)]
+pub struct EtcdLogin {
+    pub user: String,
+    pub password: String,
+}
+
+impl std::fmt::Debug for EtcdLogin {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("EtcdLogin").field("user", &self.user).finish_non_exhaustive()
     }
 }

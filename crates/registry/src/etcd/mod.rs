@@ -14,7 +14,6 @@ mod uses;
 
 use std::{
     convert::Infallible,
-    fmt,
     path::PathBuf,
     sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -27,6 +26,7 @@ use tonic::{
     transport::{Certificate, ClientTlsConfig, Endpoint, Identity},
 };
 
+pub use self::login::EtcdLogin;
 use self::{
     client::{Client, describe, root_cause},
     liveness::Leases,
@@ -54,18 +54,6 @@ pub struct EtcdConfig {
     pub cert_file: Option<PathBuf>,
     pub key_file: Option<PathBuf>,
     pub login: Option<EtcdLogin>,
-}
-
-#[derive(Clone)]
-pub struct EtcdLogin {
-    pub user: String,
-    pub password: String,
-}
-
-impl fmt::Debug for EtcdLogin {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("EtcdLogin").field("user", &self.user).finish_non_exhaustive()
-    }
 }
 
 pub struct Etcd {
