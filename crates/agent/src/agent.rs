@@ -29,6 +29,7 @@ use crate::{
     report::Reporter,
     resolve::Resolver,
     rollout::Rollouts,
+    state_dir::make_own_dir,
 };
 
 /// The state is kept on a disk, which may hang.
@@ -205,11 +206,4 @@ pub fn readers(config: &Config) -> anyhow::Result<Readers> {
 pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
     let named = config.socket_group.as_deref().map(find_group).transpose()?;
     Ok(named.map_or(getegid().as_raw(), |gid| gid.as_raw()))
-}
-
-/// Anyone else who could write there could point our writes at any file.
-pub(crate) fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
-    let dir = chainload_paths::make_dirs(dir)?;
-    ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
-    Ok(dir)
 }

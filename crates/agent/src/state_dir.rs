@@ -114,6 +114,13 @@ fn is_under_run(path: &Path) -> bool {
     path.starts_with("/run") || path.starts_with("/var/run")
 }
 
+/// Anyone else who could write there could point our writes at any file.
+pub(crate) fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+    let dir = chainload_paths::make_dirs(dir)?;
+    anyhow::ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
+    Ok(dir)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

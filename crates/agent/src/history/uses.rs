@@ -76,7 +76,7 @@ impl Uses {
     /// lists of pins, under this agent's own name. Blocks.
     pub fn own_files(pins: &PinFiles) -> Vec<PathBuf> {
         let beside = |list: &PathBuf| {
-            let folder = crate::agent::make_own_dir(list.parent()?).ok()?;
+            let folder = crate::state_dir::make_own_dir(list.parent()?).ok()?;
             Some(folder.join(list.file_name()?.to_str()?.replacen("pins", "uses", 1)))
         };
         pins.old_lists.iter().filter_map(beside).collect()
