@@ -1,3 +1,6 @@
+mod operate;
+mod resolve;
+
 use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
@@ -7,16 +10,12 @@ use std::{
 };
 
 use crate::{
-    AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, Selection,
-    ShortRef, Stage, Tier,
-    command::{Action, Outcome, Report},
+    Error, Lease, ModelRef, Progress, Refusal, RefusalKind, Selection, Stage, Tier,
     connection::Connection,
-    doctor::Diagnosis,
     early::gate::Sight,
     own_leases,
     protocol::{Offer, Reply, Request},
     ranges::{Ranges, shortened},
-    status::{Declaration, FleetStatus, Rollout, Targets},
 };
 
 /// An absent agent is tried again after a tenth of the time that it has been absent, within these
@@ -25,8 +24,6 @@ const MIN_RETRY: Duration = Duration::from_millis(2);
 const MAX_RETRY: Duration = Duration::from_millis(50);
 /// For everything but loads. Evicting hundreds of gigabytes takes the longest.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
-/// An agent commands a thousand nodes at a time, and each round may take half a minute.
-const FLEET_COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -232,214 +229,6 @@ impl Client {
         }
     }
 
-    pub fn list(&self) -> Result<Vec<CachedVersion>, Error> {
-        self.list_with_doubt().map(|(versions, _)| versions)
-    }
-
-    /// The same, and why the node may have more, as when its disk tier is off.
-    pub fn list_with_doubt(&self) -> Result<(Vec<CachedVersion>, Option<String>), Error> {
-        match self.ask(Request::List)? {
-            Reply::Versions { versions, cannot_vouch } => Ok((versions, cannot_vouch)),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// The one version that `short` can mean. A whole digest needs no agent.
-    pub fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Error> {
-        resolve_by(short, false, |request| self.ask(request))
-    }
-
-    /// The same, through any absence of the agent, as a load is.
-    pub fn resolve_retrying(
-        &self,
-        short: &ShortRef,
-        timeout: Option<Duration>,
-        on_progress: impl FnMut(&Progress),
-    ) -> Result<ModelRef, Error> {
-        resolve_by(short, false, |request| self.ask_retrying(&request, timeout, on_progress))
-    }
-
-    /// What `name` stands for now. A tag may move at any moment, so servers that must agree are given the result.
-    pub fn resolve_any(&self, name: &AnyRef) -> Result<ModelRef, Error> {
-        resolve_any_by(name, Asker::Hasty, |request| self.ask(request))
-    }
-
-    /// The same, through any absence of the agent or of the store.
-    pub fn resolve_any_retrying(
-        &self,
-        name: &AnyRef,
-        timeout: Option<Duration>,
-        on_progress: impl FnMut(&Progress),
-    ) -> Result<ModelRef, Error> {
-        resolve_any_by(name, Asker::Patient, |request| self.ask_retrying(&request, timeout, on_progress))
-    }
-
-    /// The same, for a reader that cannot start without it. The agent's metrics show its wait, or its refusal.
-    pub fn resolve_for_reader(
-        &self,
-        name: &AnyRef,
-        timeout: Option<Duration>,
-        on_progress: impl FnMut(&Progress),
-    ) -> Result<ModelRef, Error> {
-        self.resolve_with_commit(name, timeout, on_progress).map(|(model, _)| model)
-    }
-
-    /// The same. For an `hf://` URL it also gives the commit that the version was taken from, if the store says.
-    pub fn resolve_with_commit(
-        &self,
-        name: &AnyRef,
-        timeout: Option<Duration>,
-        on_progress: impl FnMut(&Progress),
-    ) -> Result<(ModelRef, Option<String>), Error> {
-        let mut found = None;
-        let model = resolve_any_by(name, Asker::Reader, |request| {
-            let mut reply = self.ask_retrying(&request, timeout, on_progress)?;
-            if let Reply::Resolved { commit, .. } = &mut reply {
-                found = commit.take();
-            }
-            Ok(reply)
-        })?;
-        Ok((model, found))
-    }
-
-    /// They are read from the store, and are empty if it has none.
-    pub fn attributes(&self, model: &ModelRef) -> Result<Attributes, Error> {
-        match self.ask(Request::Attributes { model: model.clone() })? {
-            Reply::Attributes(attributes) => Ok(attributes),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Has the agent check its node, and estimate a load of `model`. `link_speed` is in bytes a second.
-    pub fn diagnose(&self, model: Option<ModelRef>, link_speed: Option<u64>) -> Result<Diagnosis, Error> {
-        match self.ask(Request::Doctor { model, link_speed })? {
-            Reply::Diagnosis(diagnosis) => Ok(diagnosis),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Makes this node give up the tier folders that are away, and its list of pins if that is lost.
-    pub fn forget(&self) -> Result<(), Error> {
-        self.command(Request::Forget).map(drop)
-    }
-
-    /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.
-    pub fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Error> {
-        let model = model.clone();
-        self.command(match action {
-            Action::Pin => Request::Pin { model },
-            Action::Unpin => Request::Unpin { model },
-            Action::Evict => Request::Evict { model, dry_run: false },
-            Action::EvictDryRun => Request::Evict { model, dry_run: true },
-        })
-    }
-
-    /// Like [`Self::manage`], and gives the version of a rollout that would bring it back.
-    pub fn evict(&self, model: &ModelRef, dry_run: bool) -> Result<Option<ModelRef>, Error> {
-        match self.ask(Request::Evict { model: model.clone(), dry_run })? {
-            Reply::Done { rollout, .. } => Ok(rollout),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// [`Self::manage`] on all the targets, through the local agent.
-    pub fn command_fleet(
-        &self,
-        action: Action,
-        model: &ModelRef,
-        targets: &Targets,
-    ) -> Result<Report, Error> {
-        self.ensure_understood(targets)?;
-        let request = Request::CommandFleet { action, model: model.clone(), targets: targets.clone() };
-        match self.ask_within(FLEET_COMMAND_TIMEOUT, request)? {
-            Reply::Report(report) => Ok(report),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Asks the targets, through the local agent, what they are doing.
-    pub fn status(&self, targets: &Targets) -> Result<FleetStatus, Error> {
-        self.survey(targets, false)
-    }
-
-    /// The same, with the versions that each of them holds.
-    pub fn list_fleet(&self, targets: &Targets) -> Result<FleetStatus, Error> {
-        self.survey(targets, true)
-    }
-
-    /// The same, with the latest loads of each, or with those of the named model.
-    pub fn history(&self, targets: &Targets, name: Option<String>) -> Result<FleetStatus, Error> {
-        match self.ask(Request::History { targets: targets.clone(), name })? {
-            Reply::Status(status) => Ok(status),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// See [`Request::Uses`].
-    pub fn uses(
-        &self,
-        versions: &[(chainload_model::Digest, f64)],
-        except: &[std::net::SocketAddr],
-    ) -> Result<FleetStatus, Error> {
-        match self.ask(Request::Uses { versions: versions.into(), except: except.into() })? {
-            Reply::Status(status) => Ok(status),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Records when the engine that loaded this version began to answer.
-    pub fn note_engine_ready(&self, model: &ModelRef, ago: Duration) -> Result<(), Error> {
-        self.command(Request::EngineReady { model: model.clone(), seconds_ago: ago.as_secs_f64() }).map(drop)
-    }
-
-    /// Until [`Self::note_engine_ready`], `chainload history` then shows this server as not serving.
-    pub fn note_engine_starting(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::EngineStarting { model: model.clone() }).map(drop)
-    }
-
-    /// Starts a rollout, and returns at once. It replaces any of the same name, tier and targets.
-    pub fn prefetch(
-        &self,
-        model: &ModelRef,
-        tier: Option<Tier>,
-        targets: &Targets,
-        lifetime: Duration,
-    ) -> Result<Rollout, Error> {
-        self.prefetch_only(model, Vec::new(), tier, targets, lifetime)
-    }
-
-    /// The same, for just the files that match these patterns, if there are any.
-    pub fn prefetch_only(
-        &self,
-        model: &ModelRef,
-        only: Vec<String>,
-        tier: Option<Tier>,
-        targets: &Targets,
-        lifetime: Duration,
-    ) -> Result<Rollout, Error> {
-        if !only.is_empty() || !targets.select.is_empty() {
-            self.command(Request::CanSelect)?;
-        }
-        let (model, targets, lifetime_seconds) = (model.clone(), targets.clone(), lifetime.as_secs());
-        match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds, only })? {
-            Reply::Rollout(rollout) => Ok(rollout),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Has the fleet keep these models warm, in place of those that it was last given. Returns at once.
-    pub fn apply(&self, models: Vec<Declaration>) -> Result<Vec<Rollout>, Error> {
-        match self.ask(Request::Apply { models })? {
-            Reply::Applied { rollouts } => Ok(rollouts),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// Ends every rollout of this version. What has been staged stays, as evictable cache.
-    pub fn cancel_prefetch(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::CancelPrefetch { model: model.clone() }).map(drop)
-    }
-
     /// `None` at the deadline.
     fn try_load(
         &self,
@@ -489,14 +278,6 @@ impl Client {
         }
     }
 
-    fn command(&self, request: Request) -> Result<Outcome, Error> {
-        match self.ask(request)? {
-            Reply::Done { until_reboot: false, .. } => Ok(Outcome::Done),
-            Reply::Done { until_reboot: true, .. } => Ok(Outcome::DoneUntilReboot),
-            other => Err(unexpected(&other)),
-        }
-    }
-
     /// Has the agent look at a version's files now, and returns whether it has. Ends early once `is_spoilt`.
     pub(crate) fn look(&self, model: &ModelRef, is_spoilt: impl Fn() -> bool) -> Result<bool, Error> {
         /// An agent that is at work reports four times a second.
@@ -509,18 +290,6 @@ impl Client {
                 Some(Reply::Progress(_)) if !is_spoilt() => {}
                 last => return Ok(matches!(last, Some(Reply::Done { .. }))),
             }
-        }
-    }
-
-    fn ensure_understood(&self, targets: &Targets) -> Result<(), Error> {
-        if targets.select.is_empty() { Ok(()) } else { self.command(Request::CanSelect).map(drop) }
-    }
-
-    fn survey(&self, targets: &Targets, with_versions: bool) -> Result<FleetStatus, Error> {
-        self.ensure_understood(targets)?;
-        match self.ask(Request::Status { targets: targets.clone(), with_versions })? {
-            Reply::Status(status) => Ok(status),
-            other => Err(unexpected(&other)),
         }
     }
 
@@ -576,42 +345,6 @@ impl Client {
             Some(wanted) if wanted.strong_count() == 0 => Err(Error::Cancelled),
             _ => Ok(()),
         }
-    }
-}
-
-#[derive(PartialEq)]
-enum Asker {
-    Hasty,
-    Patient,
-    Reader,
-}
-
-fn resolve_any_by(
-    name: &AnyRef,
-    asker: Asker,
-    ask: impl FnOnce(Request) -> Result<Reply, Error>,
-) -> Result<ModelRef, Error> {
-    let (patient, for_reader) = (asker != Asker::Hasty, asker == Asker::Reader);
-    match name {
-        AnyRef::Version(short) => resolve_by(short, for_reader, ask),
-        AnyRef::Movable(tag) => match ask(Request::ResolveTag { tag: tag.clone(), patient, for_reader })? {
-            Reply::Resolved { model, .. } => Ok(model),
-            other => Err(unexpected(&other)),
-        },
-    }
-}
-
-fn resolve_by(
-    short: &ShortRef,
-    for_reader: bool,
-    ask: impl FnOnce(Request) -> Result<Reply, Error>,
-) -> Result<ModelRef, Error> {
-    if let Some(model) = short.exact() {
-        return Ok(model);
-    }
-    match ask(Request::Resolve { model: short.clone(), for_reader })? {
-        Reply::Resolved { model, .. } if short.matches(&model) => Ok(model),
-        other => Err(unexpected(&other)),
     }
 }
 
