@@ -146,3 +146,5 @@ impl Contents {
         changed
     }
 }
+
+pub(crate) type PartOfCopy = (ReplicaId, Arc<chainload_model::Part>);

@@ -12,14 +12,12 @@ use crate::{
     ledger::{
         Found, Ledger,
         backend::{StoredReplica, TierBackend},
-        contents::ReplicaId,
+        contents::PartOfCopy,
         entry::Purpose,
         plan::Hold,
         ranking::{LOWEST, Rank},
     },
 };
-
-pub(crate) type PartOfCopy = (ReplicaId, Arc<Part>);
 
 /// A part of one copy that is needed, as far as the copy holds it or has its room.
 pub(crate) struct Keep {

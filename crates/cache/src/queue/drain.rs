@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use crate::ledger::{backend::LeaseId, need::PartOfCopy};
+use crate::ledger::{backend::LeaseId, contents::PartOfCopy};
 
 /// Readers pass freely for this long at first, and for at least this long after each drain. It covers
 /// the workers of one server starting together.

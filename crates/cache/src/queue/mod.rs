@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use chainload_model::{Digest, ModelRef};
 
 use crate::{
-    Placement, Priority, Request, Tier, WaitingFor, ledger::need::PartOfCopy, queue::drain::Drains,
+    Placement, Priority, Request, Tier, WaitingFor, ledger::contents::PartOfCopy, queue::drain::Drains,
     space::Space,
 };
 

@@ -17,7 +17,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, FileType, Mode, OFlags, Stat, Timespec, Timestamps},
+    fs::{AtFlags, FileType, IFlags, Mode, OFlags, Stat, Timespec, Timestamps, ioctl_getflags},
     io::Errno,
 };
 
@@ -281,6 +281,10 @@ pub(crate) fn open_for_mending(path: &TierPath, size: u64) -> io::Result<File> {
     let file = open_for_writing(path);
     set_mode(path, FILE_MODE)?;
     file.and_then(|file| file.set_len(size).map(|()| file))
+}
+
+pub(super) fn is_immutable(place: &TierPath) -> bool {
+    open_for_reading(place).is_ok_and(|it| ioctl_getflags(it).is_ok_and(|it| it.contains(IFlags::IMMUTABLE)))
 }
 
 #[cfg(test)]

@@ -13,7 +13,10 @@ use crate::{
     Tier,
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES},
     tiers::{
-        files::{is_same_file, make_dirs, set_mode, stat},
+        files::{
+            is_beneath_own_folders, is_same_file, kind, make_dirs, make_link, make_way, rename, set_mode,
+            stat,
+        },
         open::Tiers,
         root::TierPath,
     },
@@ -179,4 +182,17 @@ fn make_private(folder: &TierPath) -> io::Result<()> {
 pub(crate) fn starts_in_data(manifest: &chainload_model::Manifest) -> Vec<u64> {
     let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
     sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect()
+}
+
+/// In a part's folder, a link has this name until it replaces another.
+pub(super) const DRAFT: &str = "new-link";
+
+/// If the part in `dir` has a hard link to the file, puts a symbolic one in its place.
+pub(super) fn unshare(folders: &Folders, dir: &TierPath, file: usize) -> io::Result<()> {
+    let (name, draft) = (folders.in_part(dir, file), dir.join(DRAFT));
+    if !stat(&name).is_ok_and(|it| kind(&it).is_file()) || !is_beneath_own_folders(&name) {
+        return Ok(());
+    }
+    make_link(&folders.in_model(file).shown(), &draft)?;
+    make_way(&name).and_then(|()| rename(&draft, &name))
 }

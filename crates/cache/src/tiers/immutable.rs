@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags};
 
 use super::{
-    files::{is_beneath_own_folders, is_own, kind, open_for_reading, stat},
+    files::{is_beneath_own_folders, is_immutable, is_own, kind, open_for_reading, stat},
     model_dir::ModelDir,
     root::TierPath,
 };
@@ -58,9 +58,11 @@ impl Immutable {
     pub fn adopt(&self, model: &ModelDir) {
         // It is cleared before they are closed.
         let is_closed = |folder| stat(&folder).is_ok_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME);
-        if model.tree.all_folders().any(|folder| is_set(&folder)) {
+        if model.tree.all_folders().any(|folder| is_immutable(&folder)) {
             *self.state.lock() = State::Partly;
-        } else if !model.tree.all_folders().all(is_closed) && model.held_files().any(|file| is_set(&file)) {
+        } else if !model.tree.all_folders().all(is_closed)
+            && model.held_files().any(|file| is_immutable(&file))
+        {
             *self.state.lock() = State::OnFiles(0);
         }
         self.may_be_set.store(*self.state.lock() != State::Clear, SeqCst);
@@ -161,7 +163,7 @@ impl Immutable {
         link: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let mut state = self.state.lock();
-        if !is_set(place) {
+        if !is_immutable(place) {
             return link();
         }
         if *state == (State::OnAll { is_proven: true }) {
@@ -212,18 +214,14 @@ pub(crate) fn clear_all(gate: &Gate, place: &TierPath) -> io::Result<()> {
     if stat(place).is_ok_and(|found| kind(&found).is_dir() && is_own(&found)) {
         fs::read_dir(place)?.try_for_each(|entry| clear_all(gate, &place.join(entry?.file_name())))?;
     }
-    if is_set(place) { flag(gate, place, false) } else { Ok(()) }
+    if is_immutable(place) { flag(gate, place, false) } else { Ok(()) }
 }
 
 /// Of what [`clear_all`] would reach.
 pub(crate) fn is_set_on_any(place: &TierPath) -> bool {
     let is_folder = stat(place).is_ok_and(|found| kind(&found).is_dir() && is_own(&found));
-    is_set(place)
+    is_immutable(place)
         || is_folder && place.names().unwrap_or_default().iter().any(|it| is_set_on_any(&place.join(it)))
-}
-
-pub(super) fn is_set(place: &TierPath) -> bool {
-    open_for_reading(place).is_ok_and(|it| ioctl_getflags(it).is_ok_and(|it| it.contains(IFlags::IMMUTABLE)))
 }
 
 /// What has gone, or is not ours, is left alone.

@@ -63,7 +63,7 @@ impl ModelTree {
     pub fn adopt_as_closed(&self) {
         let is_stamped =
             |it: Stat| it.st_mtime == chainload_paths::FOLDER_TIME && it.st_mode & 0o7777 == FOLDER_MODE;
-        if self.all_folders().all(|it| stat(&it).is_ok_and(is_stamped) && super::immutable::is_set(&it)) {
+        if self.all_folders().all(|it| stat(&it).is_ok_and(is_stamped) && super::files::is_immutable(&it)) {
             _ = self.close();
         }
     }

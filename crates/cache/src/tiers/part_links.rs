@@ -20,18 +20,15 @@ use parking_lot::Mutex;
 
 use super::{
     files::{
-        Linker, hard_link, is_beneath_own_folders, is_same_file, kind, make_dirs, make_link, make_way,
-        read_link, remove, remove_tree, rename, set_mode, stamp, stat,
+        Linker, hard_link, is_same_file, make_dirs, read_link, remove, remove_tree, rename, set_mode, stamp,
+        stat,
     },
-    folders::Folders,
+    folders::{DRAFT, Folders, unshare},
     replica::Replica,
     root::TierPath,
     tracking::fingerprint,
 };
 use crate::{leases::Leases, ledger::contents::Contents};
-
-/// In a part's folder, a link has this name until it replaces another.
-const DRAFT: &str = "new-link";
 
 pub(crate) struct PartLinks {
     contents: Arc<Contents>,
@@ -197,16 +194,6 @@ impl PartLinks {
     fn place(&self, path: &Path) -> TierPath {
         self.dir.join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
     }
-}
-
-/// If the part in `dir` has a hard link to the file, puts a symbolic one in its place.
-pub(super) fn unshare(folders: &Folders, dir: &TierPath, file: usize) -> io::Result<()> {
-    let (name, draft) = (folders.in_part(dir, file), dir.join(DRAFT));
-    if !stat(&name).is_ok_and(|it| kind(&it).is_file()) || !is_beneath_own_folders(&name) {
-        return Ok(());
-    }
-    make_link(&folders.in_model(file).shown(), &draft)?;
-    make_way(&name).and_then(|()| rename(&draft, &name))
 }
 
 /// A failure is this part's alone, so its kind must not make the replica be given up.

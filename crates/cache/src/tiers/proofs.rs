@@ -11,7 +11,6 @@ use std::{io, os::unix::fs::FileExt, time::SystemTime};
 use super::{
     files::{open_existing, open_for_reading, own_file},
     folders::MARKS,
-    immutable,
     replica::Replica,
     tracking::fingerprint,
 };
@@ -46,7 +45,7 @@ impl Replica {
     /// With its change time. The flag is asked for last, so it was set by then, or else that time is out of date.
     fn look_at_immutable(&self, file: usize) -> Option<(Proof, f64)> {
         let place = self.model_dir.is_shown(file).then(|| self.folders.in_model(file))?;
-        let found = own_file(&place).filter(|_| immutable::is_set(&place))?;
+        let found = own_file(&place).filter(|_| super::files::is_immutable(&place))?;
         let changed = found.st_ctime as f64 + found.st_ctime_nsec as f64 / 1e9;
         Some((Proof(fingerprint([found]).to_le_bytes()), changed))
     }
