@@ -1,16 +1,20 @@
 //! Exit codes. They follow sysexits.h, `timeout` and the shell, so that they rarely clash with those
 //! of the command that `run` starts.
 
-use std::io;
+use std::{ffi::OsString, io};
 
 use chainload_client::{Error, RefusalKind};
 use chainload_model::BadReference;
 use chainload_store::StoreError;
 
-use crate::{
-    commands::run::{CannotStart, first_use::NotPublished},
-    output,
-};
+use crate::{commands::run::first_use::NotPublished, output};
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot start {program:?}")]
+pub struct CannotStart {
+    pub program: OsString,
+    pub source: io::Error,
+}
 
 /// Why `chainload` failed. These comments are the rows of `docs/reference/exit-codes.md`.
 #[derive(Clone, Copy)]

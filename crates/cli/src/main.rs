@@ -12,6 +12,7 @@ mod own_agent;
 mod progress;
 #[cfg(test)]
 mod reference;
+mod secret;
 mod signals;
 #[cfg(target_env = "gnu")]
 mod static_names;
@@ -32,7 +33,7 @@ struct Cli {
 fn main() -> ExitCode {
     #[cfg(target_env = "gnu")]
     static_names::use_no_modules();
-    if commands::run::supervisor::helper::serve_if_started_as_one()
+    if commands::run::supervisor::roles::serve_if_started_as_one()
         || chainload_gate::serve_if_started_as_a_gate(chainload_cache::is_leased)
         || chainload_client::serve_if_started_as_a_hasher()
         || chainload_csi::serve_if_started_as_a_guard()

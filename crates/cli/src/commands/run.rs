@@ -6,6 +6,7 @@ mod early;
 pub mod first_use;
 mod held;
 mod hub_view;
+mod messages;
 mod node;
 mod on_change;
 mod readiness;
@@ -17,8 +18,6 @@ mod words;
 
 use std::{
     ffi::OsString,
-    io,
-    os::fd::{AsFd, IntoRawFd},
     process::Command,
     time::{Duration, Instant},
 };
@@ -32,9 +31,11 @@ use self::{
     compile_cache::CompileCaches,
     held::{Held, Leases, Release},
     hub_view::{HubView, Snapshot},
+    messages::{detail, explain},
     node::Node,
     on_change::OnChange,
     readiness::Readiness,
+    supervisor::inherited::hand_down,
     words::{Labelled, is_json_that_would_break, substitute},
 };
 use super::note_choice;
@@ -101,13 +102,6 @@ pub struct Args {
     /// The model's directory replaces {}, and is in $CHAINLOAD_MODEL_DIR; {{}} is a plain {}
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("cannot start {program:?}")]
-pub struct CannotStart {
-    program: OsString,
-    pub source: io::Error,
 }
 
 impl Args {
@@ -294,34 +288,4 @@ pub(super) fn part_of(model: &AnyRef, only: Vec<String>) -> Result<Option<Select
     }
     part.check().map_err(|cause| Refusal::new(RefusalKind::BadRequest, cause))?;
     Ok(Some(part))
-}
-
-/// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.
-fn hand_down(file: impl AsFd) -> io::Result<()> {
-    let copy = rustix::io::fcntl_dupfd_cloexec(&file, 100).or_else(|_| rustix::io::dup(&file))?;
-    rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
-    _ = copy.into_raw_fd();
-    Ok(())
-}
-
-/// A refusal names the model already.
-fn explain(error: Error, label: &str) -> anyhow::Error {
-    match error {
-        Error::Refused(_) => anyhow::Error::new(error),
-        _ => anyhow::Error::new(error).context(format!("cannot load {label}")),
-    }
-}
-
-fn detail(progress: &Progress) -> String {
-    let pace = progress.seconds_left().map(|left| {
-        format!(
-            "{} at {}/s, {}",
-            progress.stage,
-            units::size(progress.bytes_per_second),
-            units::time_left(left)
-        )
-    });
-    let wait = progress.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
-    let said = pace.into_iter().chain(wait).reduce(|pace, wait| format!("{pace}; {wait}"));
-    said.unwrap_or_else(|| progress.stage.to_string())
 }

@@ -18,8 +18,8 @@ use rustix::{
 };
 
 use crate::{
-    commands::agent::SHARED_MEMORY,
     locked_folder::{self, entries},
+    secret::SHARED_MEMORY,
 };
 
 const PREFIX: &str = "chainload.run-";

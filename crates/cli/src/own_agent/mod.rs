@@ -23,7 +23,7 @@ use anyhow::{Context, bail};
 use chainload_model::Digest;
 
 use self::home::Home;
-use crate::commands::agent::{SHARED_MEMORY, secret_in};
+use crate::secret::{SHARED_MEMORY, secret_in};
 
 /// Of the agent's variables, these are left for the user to set. The rest may be meant for a fleet.
 const SETTINGS: [&str; 6] = ["RAM_SIZE", "NODE", "DOMAIN", "LISTEN", "ADVERTISE", "LOG_LEVEL"];

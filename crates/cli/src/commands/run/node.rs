@@ -8,7 +8,10 @@ use std::{
 
 use chainload_client::{AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, RefusalKind, Stage};
 
-use super::{detail, explain, first_use};
+use super::{
+    first_use,
+    messages::{detail, explain},
+};
 use crate::{exit, output, own_agent::OwnAgent, progress::Meter, units};
 
 #[derive(clap::Args)]

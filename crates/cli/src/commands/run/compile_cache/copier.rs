@@ -24,7 +24,7 @@ use crate::{
     signals,
 };
 
-pub const NAME: &str = "cache-copier";
+pub const NAME: &str = crate::commands::run::supervisor::helper::COPIER;
 
 #[derive(Serialize, Deserialize)]
 pub struct Order {

@@ -1,7 +1,7 @@
 //! The supervisor's two idle processes: this program again, in disguise, so that `pkill chainload` and its like miss them.
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
-//! each once it has told all that it knew before. A compile cache's [`copier`] is started in the same way.
+//! each once it has told all that it knew before. A compile cache's copier is started in the same way.
 
 #![expect(unsafe_code, reason = "the standard library allocates when it execs")]
 
@@ -19,19 +19,18 @@ use std::{
     time::Duration,
 };
 
-use nix::{libc, sys::signal::SigSet};
+use nix::libc;
 use rustix::{
     net::{SendFlags, send},
     process::{Pid, Signal, kill_process},
     stdio::{dup2_stderr, dup2_stdin, dup2_stdout},
 };
 
-use super::{keeper, witness};
-use crate::commands::run::compile_cache::copier;
-
-pub const NAMES: [&str; 3] = [keeper::NAME, witness::NAME, copier::NAME];
+pub const WITNESS: &str = "signal-witness";
+pub const COPIER: &str = "cache-copier";
+pub const NAMES: [&str; 3] = [chainload_cache::KEEPER, WITNESS, COPIER];
 /// The variable that has a helper's name.
-const ROLE: &str = "_CHAINLOAD_HELPER";
+pub const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";
 /// The loader reads the program from standard output.
 const FOR_THE_LOADER: &str = "/proc/self/fd/1";
@@ -62,26 +61,9 @@ struct Strings {
 }
 
 /// Each message is two numbers: [`ECHO`] and what is echoed, or two that have a meaning for that helper.
-pub struct Line(UnixStream);
+pub struct Line(pub(super) UnixStream);
 
 pub const ECHO: u32 = 0;
-
-/// If this process is a helper, does its work and returns true.
-pub fn serve_if_started_as_one() -> bool {
-    let Some(name) = NAMES.into_iter().find(|&name| env::var_os(ROLE).is_some_and(|role| role == name))
-    else {
-        return false;
-    };
-    _ = SigSet::all().thread_block();
-    _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
-    let serve = match name {
-        keeper::NAME => keeper::process::serve,
-        witness::NAME => witness::serve,
-        _ => copier::serve,
-    };
-    _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
-    true
-}
 
 impl Helper {
     /// It inherits the leases, as the command does.

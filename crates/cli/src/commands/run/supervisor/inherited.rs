@@ -5,7 +5,8 @@
 
 use std::{
     fs::{self, File},
-    os::fd::{FromRawFd, RawFd},
+    io,
+    os::fd::{AsFd, FromRawFd, IntoRawFd, RawFd},
     path::PathBuf,
 };
 
@@ -45,4 +46,12 @@ pub fn take(number: RawFd) -> Option<File> {
         };
     // SAFETY: it is open, and was nobody's, since whatever Rust opens or we take is closed by an exec.
     is_ours.then(|| unsafe { File::from_raw_fd(number) })
+}
+
+/// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.
+pub fn hand_down(file: impl AsFd) -> io::Result<()> {
+    let copy = rustix::io::fcntl_dupfd_cloexec(&file, 100).or_else(|_| rustix::io::dup(&file))?;
+    rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
+    _ = copy.into_raw_fd();
+    Ok(())
 }

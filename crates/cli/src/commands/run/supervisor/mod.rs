@@ -8,6 +8,7 @@ pub mod descendants;
 pub mod helper;
 pub mod inherited;
 pub mod keeper;
+pub mod roles;
 mod title;
 mod witness;
 
@@ -26,8 +27,15 @@ use self::{
     child::{Child, Trouble},
     descendants::Descendants,
 };
-use super::{CannotStart, detail, explain, held::Held};
-use crate::{exit, output, progress::Meter};
+use super::{
+    held::Held,
+    messages::{detail, explain},
+};
+use crate::{
+    exit::{self, CannotStart},
+    output,
+    progress::Meter,
+};
 
 /// Between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(10);

@@ -21,7 +21,7 @@ use super::{
     inherited,
 };
 
-pub const NAME: &str = "signal-witness";
+pub const NAME: &str = super::helper::WITNESS;
 /// systemd and its like signal each process in turn. Whichever of us hears first waits this long for the other.
 const SKEW: Duration = Duration::from_millis(50);
 /// Below this, signals that come together count as one.

@@ -14,7 +14,7 @@ use std::{
 
 use chainload_client::{Check, Lease, device::SealedDevice};
 
-use crate::commands::run::hand_down;
+use crate::commands::run::supervisor::inherited::hand_down;
 
 /// Dropping it lets go of the device for all three.
 pub struct Gate {
