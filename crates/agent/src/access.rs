@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use chainload_cache::Readers;
 use chainload_client::{Refusal, RefusalKind};
 use nix::unistd::{Gid, Group, Uid, User};
+use rustix::process::getegid;
 use tokio::{net::unix::UCred, sync::Mutex};
 
-use crate::blocking;
+use crate::{Config, blocking};
 
 pub struct Access {
     admin_group: Option<Gid>,
@@ -53,4 +55,19 @@ pub fn find_group(group: &str) -> anyhow::Result<Gid> {
         Ok(number) => Ok(Gid::from_raw(number)),
         Err(_) => Ok(Group::from_name(group)?.with_context(|| format!("there is no group `{group}`"))?.gid),
     }
+}
+
+/// Whoever may load may read the tiers, and nobody else.
+pub fn readers(config: &Config) -> anyhow::Result<Readers> {
+    let group = socket_group(config)?;
+    Ok(match config.socket_mode {
+        mode if mode & 0o002 != 0 => Readers::Everybody,
+        mode if mode & 0o020 != 0 => Readers::Group(group),
+        _ => Readers::Nobody,
+    })
+}
+
+pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
+    let named = config.socket_group.as_deref().map(find_group).transpose()?;
+    Ok(named.map_or(getegid().as_raw(), |gid| gid.as_raw()))
 }

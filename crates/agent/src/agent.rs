@@ -1,24 +1,19 @@
 //! An agent's parts, and how they are joined. Each is given only what it needs, and none knows the whole.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, bail, ensure};
-use chainload_cache::{Cache, Readers};
+use anyhow::{Context, bail};
+use chainload_cache::Cache;
 use chainload_client::status::Member;
 use chainload_registry::{Backend, Peer, Registry, RegistryConfig, RegistryError};
 use chainload_relay::Relay;
 use chainload_store::Store;
 use chainload_wire::Dialer;
-use rustix::process::getegid;
 use tracing::warn;
 
 use crate::{
     Config,
-    access::{Access, find_group},
+    access::{Access, readers},
     doctor::{Doctor, open_cache_that_fits},
     fleet::{Commander, Orders, Surveyor},
     history::Recorder,
@@ -191,19 +186,4 @@ impl Agent {
             doctor,
         })
     }
-}
-
-/// Whoever may load may read the tiers, and nobody else.
-pub fn readers(config: &Config) -> anyhow::Result<Readers> {
-    let group = socket_group(config)?;
-    Ok(match config.socket_mode {
-        mode if mode & 0o002 != 0 => Readers::Everybody,
-        mode if mode & 0o020 != 0 => Readers::Group(group),
-        _ => Readers::Nobody,
-    })
-}
-
-pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
-    let named = config.socket_group.as_deref().map(find_group).transpose()?;
-    Ok(named.map_or(getegid().as_raw(), |gid| gid.as_raw()))
 }

@@ -1,6 +1,7 @@
 //! `chainload doctor`. The agent does the looking, because what counts is its own limits, mounts,
 //! credentials and secret, and not those of whoever asks.
 
+mod checks;
 mod cpu;
 mod estimate;
 mod fleet;
@@ -12,9 +13,6 @@ mod rdma;
 mod setup;
 mod storage;
 
-use std::time::Duration;
-
-use bytesize::ByteSize;
 use chainload_cache::{Cache, Placement, Priority, Request};
 use chainload_client::{
     ModelRef,
@@ -24,17 +22,18 @@ use chainload_client::{
 use chainload_registry::Registry;
 use chainload_store::Store;
 use chainload_wire::Dialer;
-use tokio::{sync::oneshot, time::timeout};
 
-use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
+use self::{
+    checks::{CHECK_TIMEOUT, apart, size},
+    cpu::Capacity,
+    estimate::Speeds,
+    probe::Machine,
+};
 pub use self::{
     memory::{default_ram_bytes, open_cache_that_fits},
     setup::warn_of_setup,
 };
 use crate::{Config, manage::Manager};
-
-/// For each thing that may hang: a disk, storage, etcd or a peer.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Doctor {
     pub me: Member,
@@ -153,15 +152,4 @@ impl Doctor {
         }
         Diagnosis { node: self.me.node.clone(), findings, estimate }
     }
-}
-
-/// On a thread that nothing else needs. `None` if the work hangs.
-async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    let (done, outcome) = oneshot::channel();
-    std::thread::Builder::new().name("doctor".into()).spawn(move || _ = done.send(work())).ok()?;
-    timeout(CHECK_TIMEOUT, outcome).await.ok()?.ok()
-}
-
-fn size(bytes: u64) -> String {
-    ByteSize(bytes).display().si().to_string()
 }

@@ -13,7 +13,7 @@ use rustix::{
 use super::apart;
 use crate::{
     Config,
-    agent::{readers, socket_group},
+    access::{readers, socket_group},
 };
 
 const READ: u32 = 0o4;
