@@ -225,7 +225,7 @@ impl Cache {
 
     /// Waits for the keepers of readers that have just ended. Call it every second too.
     pub async fn settle_leases(&self) {
-        closing::settle_apart(|| closing::look(&self.ledger)).await;
+        closing::settle_apart(|| crate::shared::look_at_leases(&self.ledger)).await;
     }
 
     /// Ends the gates that nobody needs, and replaces those that have died, and lost paths. Call it every second too.

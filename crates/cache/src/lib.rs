@@ -66,7 +66,7 @@ pub use cache::{Cache, Parts};
 pub use capacity::Capacity;
 pub use chainload_model::Tier;
 pub use disk::apart;
-pub use leases::{KEEPER, Offer, closing::is_leased, is_lease, keeper_locks};
+pub use leases::{Offer, closing::is_leased, is_lease};
 pub use ledger::ranking::Prefetch;
 pub use load::fill::{Fill, SealError};
 pub use load::late_room::LateRoom;

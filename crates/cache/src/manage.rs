@@ -47,7 +47,7 @@ impl Manager {
 
     /// In order of name. Finding who holds the leases may take a search of all processes.
     pub fn list(&self) -> Vec<VersionStatus> {
-        closing::settle(|| closing::look(&self.ledger));
+        closing::settle(|| crate::shared::look_at_leases(&self.ledger));
         let mut ledger = self.ledger.lock();
         ledger.refresh();
         let mut found: Vec<_> = shown(&ledger).map(|version| (status(version), version.replicas())).collect();
@@ -207,7 +207,7 @@ impl Manager {
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
         _ = follow_disk(&self.disk, &self.pins);
         self.require_pins()?;
-        closing::settle(|| closing::look(&self.ledger));
+        closing::settle(|| crate::shared::look_at_leases(&self.ledger));
         let (mut ledger, mut patience) =
             (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
         let mut pause = |ledger: &mut MutexGuard<Ledger>| {

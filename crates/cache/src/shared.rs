@@ -38,3 +38,10 @@ impl TierLocks {
         std::mem::forget(ledger);
     }
 }
+
+/// At those that decide what is in use. It stops at each replica's first sure one.
+pub(crate) fn look_at_leases(ledger: &SharedLedger) {
+    let mut ledger = ledger.lock();
+    ledger.refresh();
+    ledger.entries().for_each(|(_, entry)| _ = entry.is_leased());
+}

@@ -1,7 +1,7 @@
 //! The leases of each reader that has just ended, whose keeper has yet to notice, or to see whether daemons remain.
 //!
 //! Whoever has killed a reader expects its room to be free. So an exact answer waits for such a keeper, which has a
-//! [record lock](super::keeper_locks) until it knows that it will stay. It waits here, without the ledger's lock.
+//! [record lock](chainload_process::keeper_locks) until it knows that it will stay. It waits here, without the ledger's lock.
 
 use std::{
     collections::BTreeMap,
@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use chainload_process::{keeper_locks::undecided_keeper, time_without_a_core};
 use parking_lot::Mutex;
 
-use super::{Leases, keeper_locks::undecided_keeper};
-use crate::shared::SharedLedger;
+use super::Leases;
 
 /// A keeper decides within a second, unless it has been stopped.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -67,13 +67,6 @@ pub(crate) async fn await_keepers() -> bool {
     has_waited
 }
 
-/// At the leases that decide what is in use. It stops at each replica's first sure one.
-pub(crate) fn look(ledger: &SharedLedger) {
-    let mut ledger = ledger.lock();
-    ledger.refresh();
-    ledger.entries().for_each(|(_, entry)| _ = entry.is_leased());
-}
-
 /// For a process other than the agent, and only while no agent is at work in the replica's folder. Blocks.
 pub fn is_leased(folder: &Path) -> bool {
     settle(|| _ = Leases(folder).are_held());
@@ -113,11 +106,6 @@ impl Seen {
         let excused = self.starved.map_or(Duration::ZERO, |(first, last)| last.saturating_sub(first));
         self.first.elapsed() < PATIENCE + excused.min(MOST_EXCUSED)
     }
-}
-
-fn time_without_a_core(pid: u32) -> Option<Duration> {
-    let times = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
-    times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 #[test]

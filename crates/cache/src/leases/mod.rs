@@ -8,8 +8,6 @@
 //! So a process has a lease by a descriptor, or by descending from a keeper of `run`'s, which has one.
 
 pub(crate) mod closing;
-pub mod keeper_locks;
-mod process;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,13 +19,11 @@ use std::{
 };
 
 use chainload_paths::named_lease;
+use chainload_process::{Process, keeper_locks};
 use parking_lot::Mutex;
-use process::Process;
 
 use crate::{Holder, crash, tiers::folders::MARKS};
 
-/// The name of the process that holds a `run`'s leases for its descendants.
-pub const KEEPER: &str = "lease-keeper";
 /// Of a replica's folder. Readers pass through, but must not see the names of each other's leases.
 pub(crate) const FOLDER_MODE: u32 = 0o711;
 /// Exists for as long as the replica may be leased. Each reader's file has this name and a suffix.

@@ -49,7 +49,9 @@ impl Admitter {
         let is_prefetch = requests[0].priority == Priority::Prefetch;
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
-        queued.while_it_needs_room(closing::settle_apart(|| closing::look(&self.ledger))).await;
+        queued
+            .while_it_needs_room(closing::settle_apart(|| crate::shared::look_at_leases(&self.ledger)))
+            .await;
         if self.ledger.lock().entries().any(|(_, it)| it.replica.is_immutable()) {
             queued
                 .while_it_needs_room(tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)))

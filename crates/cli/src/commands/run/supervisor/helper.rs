@@ -28,7 +28,7 @@ use rustix::{
 
 pub const WITNESS: &str = "signal-witness";
 pub const COPIER: &str = "cache-copier";
-pub const NAMES: [&str; 3] = [chainload_cache::KEEPER, WITNESS, COPIER];
+pub const NAMES: [&str; 3] = [chainload_process::KEEPER, WITNESS, COPIER];
 /// The variable that has a helper's name.
 pub const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";

@@ -5,8 +5,8 @@ use std::{
     os::fd::{OwnedFd, RawFd},
 };
 
-use chainload_cache::keeper_locks;
 use chainload_client::{Check, CheckOrder, Error};
+use chainload_process::keeper_locks;
 
 use super::gate::Gate;
 

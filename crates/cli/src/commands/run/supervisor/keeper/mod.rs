@@ -35,7 +35,7 @@ use self::gate::Gate;
 use super::helper::{ECHO, Image, Line, PATIENCE};
 use crate::commands::run::held::{Held, Release};
 
-pub const NAME: &str = chainload_cache::KEEPER;
+pub const NAME: &str = chainload_process::KEEPER;
 /// The variable that has its [`Orders`].
 const ORDERS: &str = "_CHAINLOAD_KEEPS";
 

@@ -21,11 +21,11 @@ pub fn stay(lease: &File) {
 }
 
 /// Zero if it is out of our sight.
-pub(super) fn keeper(lease: &Path) -> Option<u32> {
+pub fn keeper(lease: &Path) -> Option<u32> {
     owner(lease, PRESENT)
 }
 
-pub(super) fn undecided_keeper(lease: &Path) -> Option<u32> {
+pub fn undecided_keeper(lease: &Path) -> Option<u32> {
     owner(lease, UNDECIDED)
 }
 

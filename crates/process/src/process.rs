@@ -1,6 +1,6 @@
 //! The process that a lease is named for. That tells people who holds it, and never decides whether it is held.
 
-use std::{fmt, fs, io, os::unix::fs::MetadataExt, sync::OnceLock};
+use std::{fmt, fs, io, os::unix::fs::MetadataExt, sync::OnceLock, time::Duration};
 
 use rustix::{
     io::Errno,
@@ -119,4 +119,9 @@ fn start_time(pid: u32) -> io::Result<Option<u64>> {
     let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
     let started = fields.get(19).and_then(|time| time.parse().ok()).ok_or(io::ErrorKind::InvalidData)?;
     Ok((fields[0] != "Z" || fields[17] != "1").then_some(started))
+}
+
+pub fn time_without_a_core(pid: u32) -> Option<Duration> {
+    let times = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+    times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
