@@ -67,6 +67,8 @@ pub struct Args {
     /// This node's own folder, which keeps its pins and peers across reboots [default: in /var/lib/chainload/state for a socket under /run, or beside the socket; with a disk tier, peers go under --disk-dir]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    // Lets a node with no disk pin. Off, since a reboot then loses pins that were confirmed. Turn it on where the node has no
+    // lasting folder at all. See journal/one-state-folder.md.
     /// Let `pin` succeed though a reboot will lose the state folder, as on a node that has no disk at all
     #[arg(long, env = "CHAINLOAD_ALLOW_VOLATILE_PINS", value_parser = clap::builder::BoolishValueParser::new())]
     allow_volatile_pins: bool,

@@ -66,11 +66,13 @@ pub struct Args {
     /// Vouch that whoever may read .chainload/packs/ may read this model; --pack and --base need this
     #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
     packs_guarded: bool,
-    // The same for the copy of a private model. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.
+    // Lets other users, and a bucket, have the copy of a private model. Off, since the source's rules do not cover that copy.
+    // Turn it on once the store's rules guard chainload-uploads/. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.
     /// Vouch that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
     #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", value_parser = BoolishValueParser::new())]
     uploads_guarded: bool,
-    // The same for what describes a private model. See journal/stamps-and-private-manifests.md.
+    // Lets all the store's readers load a private model's manifest. Off, since that shows its file names and headers.
+    // Turn it on once the store's rules guard .chainload/, or if those are no secret. See journal/stamps-and-private-manifests.md.
     /// Vouch that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs a login
     #[arg(long, env = "CHAINLOAD_MANIFESTS_GUARDED", value_parser = BoolishValueParser::new())]
     manifests_guarded: bool,
