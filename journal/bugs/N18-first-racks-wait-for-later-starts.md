@@ -1,5 +1,5 @@
 # N18. The first racks wait for as long as others keep starting
-Status: open
+Status: fixed
 
 **Found by** the same tracing as [N17](N17-early-start-searches-every-process.md).
 
@@ -31,3 +31,8 @@ The last two attempts gained little with no fault, and made the worst night wors
 **Lead.** Let the leaders go around racks that are much later, as they go around a slow one. That was not built.
 
 **Test.** `the_first_racks_are_on_time_however_long_others_keep_starting` is expected to fail.
+
+## Fixed
+
+Leaders now count the time that latecomers have cost them as part of their lead: see [the journal](../receivers.md). The test above passes with its 51 s, by about a second.
+On real links, the first of thirty early loads that start over 23 s took 15.7 s, where it took 23.0. 400 real nodes have not been run with it.

@@ -11,3 +11,8 @@ Status: open
 So the simulator does not show the depth. Its test fails because one chunk of 4 MiB takes that reader 84 s, which is [P23](P23-slow-reader-of-storage.md): in one domain, promise 5 forbids the second read that promise 11 needs.
 
 **Test.** `a_slow_reader_holds_up_nobody_in_a_rack_of_sixteen`, expected to fail.
+
+**Tried, and not kept** ([patch](../overdue-heads.patch)). The planner takes a head for failed once all that is left of its grant has taken 5 s, and twenty times what its mates' reads take.
+The outside check's promise 11 then held in all six trials, on the three seeds on which it had broken in three, and so did simulated chunks of up to 1 MiB.
+But a head at 2% with 19 small reads open had them made again, in `a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice`. Most of that wait was its own queue, which promise 5 says not to count.
+Dividing the wait by the reads in flight would keep the promise, and lose the cure. The simulated case of 4 MiB cannot pass either way, since twenty times its usual is 17 s.

@@ -23,3 +23,5 @@ faster than it receives would be taken for fallen.
 The gauge gave up too soon ([P5a](P5a-gauge-gives-up.md)), or never began ([P5b](P5b-flattered-peak.md)). On real links and a busy machine, a first load takes 8 to 15 s.
 
 **Tried, and not kept** ([patch](../small-rules.patch), `p5`). A loader takes a nineteenth of the holder's peak for proof, in place of a thirty-eighth. Every open case still failed, even that of a holder at a 25th.
+
+**Since then.** A first load now takes its link to be like its mate's ([the journal](../receivers.md)). The case of dead mates passes, and its test is strict.

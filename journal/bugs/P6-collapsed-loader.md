@@ -29,3 +29,5 @@ whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_
 **Review.** The later fixes were read. Every case that the tests held to 10 s still is, and more are. The self-test can be fooled: see [R1](R1-false-fall.md).
 
 **Tried, and not kept** ([patch](../small-rules.patch), `p6`). A head no longer counts what an upstream offers once a fetch from that is 2 s old. Every open case of `collapses.rs` and `crawl.rs` still failed. It was not run on real links, where alone the wait of 21 s has shown.
+
+**Since then.** A borrower takes back a read that is long overdue, and sends no ballast ([the journal](../receivers.md)). The lender of 4 MiB behind a deep queue passes, and its test is strict. The fellow loader still takes 13 s.

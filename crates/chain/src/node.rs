@@ -532,11 +532,8 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Heartbeat { .. } | Message::Ping | Message::Pong | Message::Proxied(_) => {}
-            Message::Probe(rate) if self.member.may_have_fallen_under(rate as f64) => {}
             Message::Test(peak) if self.member.can_take_test(peak) => {}
-            Message::Probe(_) | Message::Test(_) | Message::Ballast(_) => {
-                lines.send(conn, Message::Present(lines.standing()))
-            }
+            Message::Test(_) | Message::Ballast(_) => lines.send(conn, Message::Present(lines.standing())),
             Message::Knock(level) => {
                 lines.set_role(conn, Role::Candidate(level));
                 lines.present(conn, level);

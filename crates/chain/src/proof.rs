@@ -9,7 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Addr;
+use crate::{Addr, Time, timing::PROOF};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proof(Cause);
@@ -26,6 +26,11 @@ pub enum Cause {
     Faulty(Addr),
     /// Every node has answered a census, and none holds the chunk.
     Dropped,
+}
+
+/// Whether a read has failed by taking so long. Our own queues must not be counted in what it has `waited`.
+pub fn is_long_overdue(waited: Time, usual: Time) -> bool {
+    waited > PROOF.max(usual.saturating_mul(20))
 }
 
 mod sealed {

@@ -23,7 +23,7 @@ pub const LATE_LENDERS: Target =
     Target { name: "late-lenders", seeds: || LATE.seeds(), run: |bytes| LATE.run(bytes) };
 
 const CALM: Scene = Scene { loaders: 5, lenders_deliver: true, middle_tick: 15 };
-/// The loader is probing its lenders by then.
+/// The loader is about to give up on its lenders by then.
 const LATE: Scene = Scene { loaders: 1, lenders_deliver: false, middle_tick: 100 };
 
 /// Two domains of three.
@@ -358,12 +358,4 @@ fn the_seeds_have_every_message_and_command() {
     let command = |message| if let Message::Command(command) = message { Some(command) } else { None };
     assert_every_variant(messages());
     assert_every_variant(messages().filter_map(command));
-}
-
-#[test]
-fn late_lenders_are_probed() {
-    let is_probe = |forgery: &Forgery| matches!(forgery.message, Some(Message::Probe(_)));
-    let first = LATE.honest_forgeries().into_iter().find(is_probe).expect("a probe");
-    assert!(first.tick <= LATE.middle_tick, "only at tick {}", first.tick);
-    assert!(LATE.honest_forgeries().iter().any(|it| matches!(it.message, Some(Message::Ballast(_)))));
 }

@@ -155,8 +155,18 @@ fn restarts(seed: u64) -> Vec<(&'static str, Scenario)> {
         all.fleet.set_queues(ms(100), false);
         Scenario { ingest: Some(25e6), ..load(all, 0, spread, seed) }
     };
-    let true_rates =
-        |racks: &[usize], gb: u64| sized(racks, [50e9, 100e9, 200e9, 25e9], gb * 1000, 120, 4096);
+    let true_rates = |racks: &[usize], gb: u64| {
+        let mut all = sized(racks, [50e9, 100e9, 200e9, 25e9], gb * 1000, 120, 4096);
+        // Several streams carry such a link.
+        all.fleet.window_bytes = 256 << 20;
+        all
+    };
+    let early_racks = |spread: f64| {
+        let all = Scenario { seed, coded_size: 0.68, ingest: Some(3e6), ..larkspur(&[2; 25]) };
+        (0..50).fold(all, |it, host| {
+            it.at(spread * (host as f64 / 50.0).powi(2), Step::Load(Who::Host(host), 0))
+        })
+    };
     let mut sites = load(fleet(&[4; 12]), 0, 0.1, seed);
     sites.fleet.sites = Sites::new(&[&[4, 4, 4]], 18e6, ms(20));
     sites.fleet.set_queues(ms(100), true);
@@ -173,8 +183,14 @@ fn restarts(seed: u64) -> Vec<(&'static str, Scenario)> {
         ("busy mate: a tenth", busy_mate(0.1)),
         ("trickle: plain", trickle(None)),
         ("trickle: early", trickle(Some(20e6))),
+        ("trickle: early, 19 s", early_racks(19.0)),
+        ("trickle: early, 10 s", early_racks(10.0)),
         ("thin: together", thin(0.1)),
         ("thin: trickling", thin(7.0)),
+        ("thin: crashes", {
+            let all = strike(thin(0.1), 3.0, Who::Hosts(rng.choose_multiple(0..53, 8)), Fault::Crash, 2);
+            strike(all, 7.0, Who::Busiest(2), Fault::Freeze, 8)
+        }),
         ("three sites", sites),
         ("three holders", load(crowd, 3, 0.1, seed)),
         ("few chunks", few),
@@ -229,6 +245,10 @@ fn quick(seed: u64) -> Vec<(&'static str, Scenario)> {
         ("quick: half", half()),
         ("quick: half, early", Scenario { ingest: Some(30e6), ..half() }),
         ("quick: quarter, tenth", slow(quarter, 0.0, &[9, 18, 35], 0.1, 20)),
+        (
+            "quick: holder at half",
+            slow(mixed().at(0.0, Step::Hold(Who::Host(20), 0, 1.0)), 0.0, &[20], 0.5, 30),
+        ),
         ("quick: queues", plain()),
         ("quick: queues, quarter", slow(plain(), 0.0, &[1, 4, 5, 10, 14, 15, 21, 23], 0.25, 24)),
         ("quick: collapse", slow(short(), 0.5, &[1, 9, 14, 23], 0.0125, 12)),

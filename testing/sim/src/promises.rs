@@ -4,7 +4,7 @@
 //! to offer only chunks that were verified, and to fetch only chunks of the version that are neither
 //! held nor already on their way. Promise 3 is in [`crate::room`].
 
-use chainload_chain::{Cause, Failure, Health, Message, Note};
+use chainload_chain::{Cause, Failure, Health, Message, Node, Note};
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
@@ -141,6 +141,14 @@ impl World<'_> {
             Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
             _ => true,
         }
+    }
+
+    /// A read has failed once it has taken 5 s and twenty times what it takes any other host. Lest a host's own queues
+    /// be counted, only lenders are taken to have such reads.
+    pub fn check_overdue(&mut self, (host, reader): (HostId, HostId), bytes: usize, waited: Time) {
+        let fleet = &self.scenario.fleet;
+        let usual = Time::from_secs_f64(bytes as f64 / fleet.storage_per_node);
+        self.has_failures |= host != reader && waited >= Node::PROOF.max(usual * 20);
     }
 
     /// These decisions let a domain read again. With nothing failed each is false, whether or not a second read follows.

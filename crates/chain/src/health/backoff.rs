@@ -25,7 +25,7 @@ impl Backoff {
     }
 
     /// `time`, doubled for each failure.
-    pub fn stretch(&self, time: Time) -> Time {
+    fn stretch(&self, time: Time) -> Time {
         time * (1 << self.failures.min(MAX_DOUBLINGS))
     }
 

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{depth::Depth, probe::Probe};
+use super::depth::Depth;
 use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
     ms,
-    talk::{ConnId, Lines, MAX_ADDRS, Permit},
+    proof::is_long_overdue,
+    talk::{Lines, MAX_ADDRS, Permit},
     timing::{BEAT, DEAD, LATE_READ, PROOF, RETRY, STALL},
     transfer::{Contest, Needs, Window},
 };
@@ -74,7 +75,8 @@ struct Channel {
     /// Adds to the window, which suits only a source that answers promptly and evenly.
     depth: Depth,
     backoff: Backoff,
-    probe: Probe,
+    /// A lender whose read we took back is not asked again in this load, unless our own storage fails us.
+    was_overdue: bool,
     /// The last read under a cap: since when it is being paid for, and its length.
     owed: (Time, u32),
 }
@@ -198,6 +200,7 @@ impl Head {
         self.give_back();
         self.doubted.clear();
         self.has_let_go = false;
+        self.channels.values_mut().for_each(|channel| channel.was_overdue = false);
     }
 
     /// All that a planner must not grant to another.
@@ -430,16 +433,17 @@ impl Head {
         self.is_resting = traffic.should_rest && is_alone && own.is_sluggish();
     }
 
-    /// Takes reads back from lenders that are far behind our own link, and do not answer.
-    pub fn probe_lenders(&mut self, is_running: bool, traffic: &Traffic, lines: &mut Lines) {
-        let own = Some(self.own_reads().0).filter(|own| is_running && own.is_empty());
-        let patience = own.and_then(Window::fastest).map(|fastest| STALL + fastest * 4);
-        for (&source, channel) in &mut self.channels {
-            let Source::Lender(lender) = source else { continue };
-            let is_late =
-                |&asked: &Time| patience.is_some_and(|it| lines.waited(asked) > channel.backoff.stretch(it));
-            let asked = channel.window.oldest().map(|(_, asked)| asked).filter(is_late);
-            if channel.probe.has_failed(lender, asked, traffic, lines) {
+    /// Takes reads back from a lender that has failed, or is long overdue by what reads take us, once we have none left to make.
+    pub fn recall_overdue(&mut self, is_running: bool, lines: &mut Lines) {
+        let own = Some(self.own_reads().0).filter(|own| is_running && own.is_empty() && !lines.is_full());
+        // The last read may have queued behind a few of ours, or shown that storage has slowed down.
+        let Some(usual) = own.and_then(|own| Some(own.fastest()?.max(own.latest()? / 4))) else { return };
+        for (&source, Channel { window, depth, was_overdue, .. }) in &mut self.channels {
+            let (Source::Lender(lender), Some((_, asked))) = (source, window.oldest()) else { continue };
+            let waited = lines.waited(depth.due_since(asked));
+            let is_overdue = self.permit.heads > 0 && is_long_overdue(waited, usual);
+            if is_overdue || (waited > STALL && lines.known_failure(lender, asked).is_some()) {
+                *was_overdue = true;
                 lines.act(Action::Abort(source));
             }
         }
@@ -472,10 +476,6 @@ impl Head {
         self.abandoned.contains(chunk)
     }
 
-    pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
-        self.channels.values_mut().for_each(|channel| channel.probe.handle_answer(conn, lines));
-    }
-
     pub fn handle_fetched(
         &mut self,
         (source, chunk, outcome): (Source, ChunkId, &Outcome),
@@ -490,7 +490,6 @@ impl Head {
         let is_abandoned = self.abandoned.remove(chunk);
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
-            channel.probe.note_speed(channel.window.speed(now));
             self.read_at = (source == Source::Storage).then_some(now).or(self.read_at);
             return None;
         }
@@ -523,7 +522,12 @@ impl Head {
 
     fn may_use(&self, source: Source, use_lenders: bool) -> bool {
         match source {
-            Source::Lender(addr) => use_lenders && self.permit.lenders.contains(&addr),
+            Source::Lender(addr) => {
+                let is_needed = || self.only_borrows || self.own_failures() > 0;
+                use_lenders
+                    && self.permit.lenders.contains(&addr)
+                    && (!self.channels[&source].was_overdue || is_needed())
+            }
             _ => !self.only_borrows,
         }
     }

@@ -260,7 +260,7 @@ impl Load {
             self.head.abort_borrowing(|_| true, lines);
         }
         self.head.contest(traffic, lines);
-        self.head.probe_lenders(self.is_running, traffic, lines);
+        self.head.recall_overdue(self.is_running, lines);
         let ((reads, granted), none) = (self.head.own_reads(), ChunkSet::default());
         self.downloader.tick(
             (reads, if self.has_outwaited(self.head.failures(), lines.now) { granted } else { &none }),
@@ -301,7 +301,13 @@ impl Load {
     /// Adds what a loader knows to the agent's own link stats.
     pub fn stats(&self, own: LinkStats, traffic: &Traffic, lines: &Lines) -> LinkStats {
         let shown = self.downloader.best_speed(lines.now);
-        let potential = self.ceiling.unwrap_or(shown.max(traffic.peaks.link as f64)).max(traffic.speed);
+        // A new agent has seen only its mate. Until two sources have shown otherwise, its link is taken to be like that one's.
+        let holders = self
+            .downloader
+            .backlogged(lines)
+            .filter(|up| up.feed.distance == 0 && !up.has_loaded && !up.allowance.is_on_disk);
+        let hoped = holders.map(|up| up.allowance.peak).fold(traffic.peaks.link, u64::max);
+        let potential = self.ceiling.unwrap_or(shown.max(hoped as f64)).max(traffic.speed);
         let fallen = || self.downloader.backlogged(lines).filter(|upstream| upstream.has_fallen());
         let potential = fallen().fold(potential, |most, up| most.max(up.allowance.capacity as f64));
         // A domain that is taken for slow has all that it holds read again elsewhere, which is no cure for distance.

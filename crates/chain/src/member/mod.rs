@@ -8,7 +8,6 @@ mod gauge;
 mod head;
 mod load;
 mod manifest_fetcher;
-mod probe;
 mod self_test;
 
 use std::mem;
@@ -95,11 +94,6 @@ impl Member {
         self.load.as_ref().is_some_and(|load| load.is_held_up(lines.now) && load.awaits_able_source(lines))
             && !may_be_sending
             && steady_inflow.is_some_and(|rate| rate < peaks.link as f64 * FALLEN)
-    }
-
-    /// Whether ballast that needs this rate would show that our link has fallen, if it came late.
-    pub fn may_have_fallen_under(&self, rate: f64) -> bool {
-        self.traffic.speed < rate
     }
 
     /// Whether our link is no reason for the ballast of one with this peak rate to come late, unless it has fallen too.
@@ -338,7 +332,6 @@ impl Member {
     pub fn handle_probe_answer(&mut self, conn: ConnId, lines: &mut Lines) {
         self.self_test.handle_answer(conn, lines);
         self.gauge.handle_answer(conn, lines);
-        self.load.iter_mut().for_each(|load| load.head.handle_answer(conn, lines));
     }
 
     pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {

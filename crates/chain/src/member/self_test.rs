@@ -4,7 +4,6 @@
 //! refuses unless it is idle, and has carried about as much as we have. If it is near, keeps speaking, and the ballast
 //! still takes too long, then one of those links has fallen. We take it for ours, since it is our fetches that crawl.
 
-use super::probe::BALLAST_BYTES;
 use crate::{
     Addr, Time, Traffic,
     health::FALLEN,
@@ -13,6 +12,8 @@ use crate::{
     timing::{BEAT, PROOF},
 };
 
+/// Less would show nothing. The most bounds a message.
+const BALLAST_BYTES: (f64, f64) = ((16 << 10) as f64, (4 << 20) as f64);
 /// Promise 5 judges a link by a second, and a new connection needs a moment to get going.
 const DEADLINE: Time = ms(1500);
 /// One is sent at a time, so that a fallen link is not clogged for long.

@@ -57,9 +57,7 @@ pub enum Message {
         /// It follows itself, and comes first in its own directory.
         is_senior: bool,
     },
-    /// To a lender that is late: is it moving this many bytes a second?
-    Probe(u64),
-    /// Follows a probe. A link that has fallen is slow to carry it.
+    /// A link that has fallen is slow to carry it.
     Ballast(Vec<u8>),
     /// Answers any of those. A candidate also says it after a summons, and whenever its standing changes.
     Present(Standing),

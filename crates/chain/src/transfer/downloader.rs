@@ -218,6 +218,12 @@ impl Downloader {
         if traffic.is_choked && self.is_outpaced(traffic, lines) {
             self.handle_setback(lines.now);
         }
+        let is_behind = |up: &Upstream| {
+            up.is_primary() && up.left.is_some_and(|left| needs.is_behind(left, needs.left()))
+        };
+        if self.upstreams.iter().any(is_behind) {
+            self.urgency.handle_held_up(needs, traffic);
+        }
         self.bypass.tick(&self.upstreams, traffic, lines);
         self.unanswered.tick(&self.upstreams, lines);
         let calls = self.upstreams.iter().filter(|up| up.feed.distance > 0 && !up.has_answered);
@@ -429,16 +435,19 @@ impl Downloader {
         let is_shared =
             from.feed.is_meshed || from.allowance.is_on_disk || (!from.is_primary() && from.left.is_none());
         let lot = || crate::lot(lines.me, needs.wanted.len());
+        // One that crawls is not worth fetching from, and its newest chunks would only tempt others to.
+        let share = traffic.speed / from.allowance.capacity as f64;
+        let is_outrun = from.is_primary() && from.is_backlogged(lines) && (SLOW / 4.0..SLOW).contains(&share);
+        // The node that goes around us starts at the old end, so what we relay is not what it has fetched already.
+        let newest = if needs.first.is_some() { Picker::Highest } else { Picker::Newest };
         match () {
+            _ if self.urgency.is_giving_way() && is_outrun => newest,
             // A reader that takes files as they land is served from about the next second's worth.
             _ if is_shared && needs.first.is_some() => {
                 Picker::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
             _ if is_shared => Picker::Random(lot()),
-            // The node that goes around us starts at the old end, so what we relay is not what it has fetched already.
-            _ if self.urgency.is_giving_way() && self.is_outpaced(traffic, lines) => {
-                if needs.first.is_some() { Picker::Highest } else { Picker::Newest }
-            }
+            _ if self.urgency.is_giving_way() && self.is_outpaced(traffic, lines) => newest,
             _ if needs.first.is_some() => Picker::Lowest,
             _ => Picker::Oldest,
         }

@@ -71,6 +71,7 @@ pub struct Upstream {
     batches: VecDeque<(Time, ChunkSet)>,
     /// The chunks that it has yet to load. `None` if it is not loading.
     pub left: Option<u32>,
+    pub has_loaded: bool,
 
     pub window: Window,
     pub allowance: Allowance,
@@ -112,6 +113,7 @@ impl Upstream {
             picked: VecDeque::new(),
             batches: VecDeque::new(),
             left: None,
+            has_loaded: false,
             window: Window::default(),
             allowance: Allowance::NONE,
             paid_until: Time::ZERO,
@@ -159,6 +161,7 @@ impl Upstream {
             self.paid_until = now + debt.mul_f64(old as f64 / new as f64);
         }
         (self.left, self.allowance, self.has_answered) = (left, allowance, true);
+        self.has_loaded |= left.is_some();
         self.offered.add_all(&chunks);
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);

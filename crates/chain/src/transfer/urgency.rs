@@ -7,6 +7,7 @@
 //!
 //! That puts off its first files, which stops an early reader altogether. So an early load gives way only when it is far
 //! behind. One that was merely kept waiting stays in order, since the others wait no longer for it than it must itself.
+//! Those ahead count what they have lost in that way as part of their lead, or each newcomer would stall them afresh.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use super::needs::Needs;
 use crate::{
-    Time,
+    Node, Time, Traffic,
     talk::{ConnId, Lack},
     timing::{IDLE_BEAT, STALL},
 };
@@ -28,6 +29,8 @@ pub const FAR_BEHIND: u32 = 10;
 /// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
 /// own, and the second whatever the cause.
 const EARLY_SHARES: (u32, u32) = (FAR_BEHIND, 5);
+/// A link that is in full use averages about this share of its peak rate.
+const BUSY: f64 = 0.85;
 
 #[derive(Default)]
 pub struct Urgency {
@@ -36,6 +39,8 @@ pub struct Urgency {
     heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
     lacks: Vec<Lack>,
+    /// The chunks that we could have had by now, if upstreams that are behind had not kept us waiting.
+    conceded: f64,
 }
 
 impl Urgency {
@@ -46,6 +51,12 @@ impl Urgency {
 
     pub fn handle_setback(&mut self, now: Time) {
         self.setback = Some(now);
+    }
+
+    /// Due every tick in which our predecessor is behind us.
+    pub fn handle_held_up(&mut self, needs: &Needs, traffic: &Traffic) {
+        let unused = traffic.peaks.link as f64 * BUSY - traffic.receiving;
+        self.conceded += needs.chunks_in(Node::TICK, unused.max(0.0));
     }
 
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
@@ -65,8 +76,7 @@ impl Urgency {
         self.lacks.clear();
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
-            // Early readers need the lowest chunk first, whoever lacks it.
-            let is_full = self.lacks.len() >= if needs.first.is_some() { 1 } else { MAX_LACKS };
+            let is_full = self.lacks.len() >= MAX_LACKS;
             match self.lacks.last_mut() {
                 Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
                     last.chunks.add_all(&chunks)
@@ -89,7 +99,10 @@ impl Urgency {
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
-        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: shorten(chunks.common(&awaited)) });
+        let conceded = if needs.first.is_some() { self.conceded as u32 } else { 0 };
+        let claim = |left: u32| if left == needs.left() { left.saturating_sub(conceded) } else { left };
+        let lacks =
+            ahead.map(|(left, chunks)| Lack { left: claim(left), chunks: shorten(chunks.common(&awaited)) });
         lacks.filter(|lack| !lack.chunks.is_empty()).collect()
     }
 

@@ -4,7 +4,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use chainload_abilities::known_bug;
 use chainload_lab::{Cluster, Fault, Model, NodeId, Registry, Shape, Spec};
 
 use crate::{MODEL_BYTES, all_served, assert_no_stampede, spec, under_way};
@@ -109,7 +108,7 @@ fn an_idle_mate_that_loses_large_packets_is_not_waited_for() -> Result<()> {
         [(); 4].map(|()| scope.spawn(try_loads)).into_iter().try_for_each(|it| it.join().unwrap())
     })?;
     let took = slow_load.get();
-    known_bug("P6f", "held up", || assert!(took.is_none(), "held up for {took:?}"));
+    assert!(took.is_none(), "held up for {took:?}");
     Ok(())
 }
 

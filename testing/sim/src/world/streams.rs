@@ -158,6 +158,10 @@ impl<'a> World<'a> {
         let stream = self.stream(number);
         stream.is_scheduled = false;
         if is_early {
+            let (hosts, front) = ((stream.to, stream.from.unwrap_or(stream.to)), &stream.flying[0]);
+            if let (Some(_), bytes, began) = (&front.read, front.bytes, front.earliest) {
+                self.check_overdue(hosts, bytes, now - began);
+            }
             return self.schedule_poll(number);
         }
         let arrived = stream.flying.pop_front_if(|flight| is_open || flight.outcome == Outcome::Failed);

@@ -174,16 +174,18 @@ fn a_first_load_waits_for_no_holder_however_it_has_fallen_and_whatever_else_has_
         assert!(waits.all(|wait| wait.took.as_secs_f64() <= 10.0), "held up");
     };
     known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 25.0, vec![], Fault::Crash));
-    known_bug("P5", "held up", || assert_prompt_with(8, 1.0 / 160.0, (2..7).collect(), Fault::Crash));
+    assert_prompt_with(8, 1.0 / 160.0, (2..7).collect(), Fault::Crash);
     known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 160.0, vec![2], Fault::Cut(Cut::From(1))));
 }
 
 #[test]
-fn a_collapsed_loader_or_lender_is_never_waited_for() {
+fn a_collapsed_loader_is_never_waited_for() {
     known_bug_in_some_round("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
-    known_bug_in_some_round("P6", "held up for", || {
-        assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1)))
-    });
+}
+
+#[test]
+fn a_collapsed_lender_of_large_chunks_behind_a_deep_queue_is_never_waited_for() {
+    in_every_round(32, || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
 }
 
 /// The index's lines outlast a load.

@@ -5,6 +5,7 @@ mod absent_helpers;
 mod arrivals;
 mod buckets;
 mod budget;
+mod busy;
 mod collapses;
 mod crawl;
 mod denied;

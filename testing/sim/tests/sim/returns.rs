@@ -4,7 +4,7 @@ use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who, ms, run};
 
 use crate::{
     LOAD_ALL, for_seconds, load,
-    orders::{in_every_round, known_bug_in_rounds, round},
+    orders::{in_every_round, round},
 };
 
 const SLOW: Fault = Fault::Slow(0.05);
@@ -46,8 +46,7 @@ fn a_late_rack_does_not_starve_behind_a_node_that_wakes() {
     assert_on_time(8, late(5.5).at(10.0, for_seconds(20.0, Who::Host(10), Fault::Freeze)));
     // This one puts off its first files for the others, which has a cost of its own.
     let later = late(8.5).at(12.0, for_seconds(18.0, Who::Host(10), Fault::Freeze));
-    assert_ingested_within(53.0, 4, later.clone());
-    known_bug_in_rounds(4, "N1", "held up", || assert_round_within(51.0, &later));
+    assert_ingested_within(51.0, 4, later);
 }
 
 #[test]
@@ -90,10 +89,10 @@ fn racks_of_mixed_sizes_are_on_time_with_plain_queues() {
     assert_on_time(4, scenario);
 }
 
-/// Each newcomer stalls those who began earlier, so none ever seems far enough behind them to give way.
+/// Each newcomer stalls those who began earlier, so by their chunks alone none would seem far enough behind to give way.
 #[test]
 fn the_first_racks_are_on_time_however_long_others_keep_starting() {
     let start = |host: usize| 19.0 * (host as f64 / 50.0).powi(2);
     let scenario = (0..50).fold(restart(&[2; 25]), |scenario, host| scenario.at(start(host), load(host)));
-    known_bug_in_rounds(2, "N18", "held up", || assert_round_within(51.0, &scenario));
+    assert_ingested_within(51.0, 2, scenario);
 }

@@ -6,7 +6,7 @@ use super::{Roster, entry::Entry};
 use crate::{
     Addr, Time,
     health::{Crawl, Health, Queue, TRICKLE},
-    talk::Lines,
+    talk::{Lines, LinkStats},
     timing::{DEAD, QUEUE},
 };
 
@@ -22,7 +22,7 @@ impl Roster {
                 .entries
                 .get(&addr)
                 .filter(|entry| entry.stats.is_trickling && !entry.stats.may_be_sending);
-            // Nobody measures what reaches a lender, so a short queue there is left to its borrower's probe.
+            // Nobody measures what reaches a lender, so a short queue there is left to its borrower.
             let least = if crawl.is_lent && crawl.through == addr { DEAD } else { Time::ZERO };
             entry.is_some_and(|it| {
                 let queue = if addr == lines.me { *own_queue } else { self.queue_at(it, &prompt, lines) };
@@ -45,7 +45,9 @@ impl Roster {
             if loader.grade.health() == Health::Slow && is_far_slower(loader, fastest.unwrap_or(0)) {
                 outrun.insert(loader.addr);
             }
-            let source = self.entries.get(&crawl.through).filter(|it| !it.have.is_empty());
+            // One that has only just joined has yet to say what its link has carried.
+            let is_known = |it: &&Entry| !it.have.is_empty() && it.stats != LinkStats::default();
+            let source = self.entries.get(&crawl.through).filter(is_known);
             outrun.extend(source.filter(|it| is_far_slower(it, crawl.peak)).map(|it| it.addr));
         }
         outrun

@@ -97,6 +97,11 @@ impl Entry {
         self.is_able() && (self.state.slow <= self.state.loaders / 2)
     }
 
+    /// By its own link too. A domain behind a thin uplink seems slow beside one that is catching up from its mates.
+    pub fn is_halved(&self) -> bool {
+        self.health == Health::Halved && (self.stats.speed as f64) < self.stats.peaks.link as f64 * 0.55
+    }
+
     /// Whether it can feed a chain by itself.
     pub fn can_feed(&self) -> bool {
         self.is_able() && !self.state.is_on_disk

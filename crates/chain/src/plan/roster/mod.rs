@@ -23,7 +23,7 @@ use self::{
 };
 use crate::{
     Addr, Note, Part, Proof, Source, Time, Want,
-    health::{Grade, Health},
+    health::{Grade, Health, SLOW},
     lot,
     plan::grants::table::GrantTable,
     talk::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, Role},
@@ -362,7 +362,13 @@ impl Roster {
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = (Addr, String)> {
-        let unwell = self.entries.values().filter(|entry| entry.health != Health::Good);
+        // A holder is first gone around on a guess. It is named only once some loader has received far more than it sends.
+        let is_shown = |it: &&Entry| {
+            let is_outdone =
+                |by: &Entry| by.is_loading() && by.stats.peaks.link as f64 * SLOW > it.tested_speed as f64;
+            it.health != Health::Slow || it.is_loading() || it.is_suspect || self.present().any(is_outdone)
+        };
+        let unwell = self.entries.values().filter(|entry| entry.health != Health::Good).filter(is_shown);
         unwell.map(|entry| (entry.addr, entry.health.name().to_owned()))
     }
 

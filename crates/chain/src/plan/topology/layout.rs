@@ -160,14 +160,14 @@ fn deal_lanes(mut entries: Vec<&Entry>, slice: &Part, count: u32) -> Vec<Exit> {
 }
 
 /// One that has been away fetches what passed meanwhile last, and every early reader beyond would wait for that.
-/// The yardstick is the middle one, since a leader with all the lanes would only get further ahead.
+/// At most a quarter are left out, since a leader with all the lanes would have no upload left to feed its mates.
 fn keep_level(entries: &mut Vec<&Entry>, slice: &Part, count: u32) {
     let mut held = Vec::from_iter(entries.iter().map(|entry| slice.count(&entry.have)));
     held.sort_unstable();
-    let Some(&middle) = held.get(held.len() / 2) else { return };
+    let Some(&usual) = held.get(held.len() / 4) else { return };
     // A ring spreads its members over about a chunk for each place.
     let slack = u64::from(slice.len(count) / FAR_BEHIND).max(held.len() as u64);
-    entries.retain(|entry| slice.count(&entry.have) + slack >= middle || entry.state.first.is_empty());
+    entries.retain(|entry| slice.count(&entry.have) + slack >= usual || entry.state.first.is_empty());
 }
 
 /// A quarantined member relays nothing, so one feeder would have only half its upload left for the ring. It takes a

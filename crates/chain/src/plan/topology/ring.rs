@@ -19,6 +19,8 @@ const STANDBYS: usize = 2;
 pub const MESH_WIDTH: usize = 6;
 /// For each place in a ring. A link of 400 Gb/s is about a dozen times as fast as a disk.
 const MAX_DISKS: usize = 16;
+/// For one place in a ring, where there are seeds to spare.
+const MAX_SEEDS: usize = 4;
 /// A ring is meshed once more than one in this many of its nodes is slow.
 const MESH_FROM: u64 = 5;
 /// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
@@ -108,6 +110,7 @@ impl<'a> Ring<'a> {
         };
         // Each seed heads a stretch of the ring, and so sends one copy, however many are loading.
         let seeds = &self.seeds[..self.seeds.len().min(relays.len())];
+        let has_slow_holder = self.partial.iter().any(|it| !it.is_able() && it.holds(self.slice));
         for (number, seed) in seeds.iter().enumerate() {
             let Some(relay) = relays_from(number * relays.len() / seeds.len(), seed).next() else { continue };
             let upstreams = &mut all[relay].1;
@@ -117,6 +120,13 @@ impl<'a> Ring<'a> {
                 .standbys
                 .splice(..0, Some(next_seed).filter(|&next| next != seed.addr).into_iter().chain(displaced));
             upstreams.standbys.truncate(self.width() + 1);
+            // Where one holder is busy, others may be too. To find them out in turn would cost a verdict for each.
+            let taker = self.places[loaders[relay]];
+            if taker.health == Health::Good && (has_slow_holder || !taker.state.trapped.is_empty()) {
+                let spare = self.seeds.iter().skip(number).step_by(seeds.len()).take(MAX_SEEDS);
+                upstreams.primaries = spare.map(|seed| seed.addr).collect();
+                upstreams.standbys.retain(|from| !upstreams.primaries.contains(from));
+            }
         }
         for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
             // One accuser cannot cast a holder out, so get a second opinion.
@@ -170,7 +180,11 @@ impl<'a> Ring<'a> {
         let has_many_exits =
             || back.clone().find(|it| it.keeps_pace()).is_some_and(|it| it.state.loaders > 1);
         let avoids_slow = *self.slice != Part::WHOLE || (self.places[place].is_able() && has_many_exits());
-        let lags = |it: &&Entry| it.is_broader(breadth, self.slice) || (avoids_slow && !it.keeps_pace());
+        // Half speed counts only among places that are all at full speed.
+        let mut others = back.clone().take(STANDBYS).chain([&self.places[place]]);
+        let stands_out = others.all(|it| it.health == Health::Good);
+        let is_slow = |it: &Entry| !it.keeps_pace() || (stands_out && it.is_halved());
+        let lags = |it: &&Entry| it.is_broader(breadth, self.slice) || (avoids_slow && is_slow(it));
         let around = last.filter(|last| lags(last)).and_then(|_| back.clone().position(|it| !lags(it)));
         let primaries = last.into_iter().chain(around.and_then(|skipped| back.nth(skipped)));
         let primaries = primaries.map(|entry| entry.addr).collect();

@@ -30,7 +30,7 @@ pub enum Role {
     /// From one who would follow us, or has.
     Candidate(Level),
     Border,
-    /// To a lender that is late.
+    /// For a test of our link.
     Probe,
     /// Either half of a conversation that we only [pass on](super::Proxy).
     Proxy,
@@ -195,10 +195,6 @@ impl Lines {
         self.conns
             .get(&id)
             .is_some_and(|conn| conn.liveness.has_heard() || conn.liveness.round_trip().is_some())
-    }
-
-    pub fn has_heard(&self, id: ConnId) -> bool {
-        self.conns.get(&id).is_some_and(|conn| conn.liveness.has_heard())
     }
 
     /// Pings now, unless a pong is due. Returns when the last to be answered was sent, and how long that took.
