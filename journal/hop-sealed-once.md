@@ -104,7 +104,6 @@ The last sitting had the released 0.3.0, and 4 GB of random bytes, at a load ave
 ## Not tried
 
 - Making buffers on another thread.
-- Opening bare bytes into the core's cache, so that the hash's loop stores them. That should pay once the tier's pages are not freshly zeroed.
 - One budget for all of an agent's memory. Kept chunks (640 MiB), chunks bound for disk (512 MiB) and streams (1 MiB each) have their own, and together can pass 1 GB.
 
 ## On a machine of its own
@@ -120,6 +119,23 @@ The last sitting had the released 0.3.0, and 4 GB of random bytes, at a load ave
 | incompressible, 32 | 4.8, 4.7, 4.8 | 4.7, 6.0, 6.1 | 2.07 to 1.70 | 0 to 98 | 33 to 575 |
 
 Only BF16 on 8 cores is clearly faster, by 1.26 times where the goal is 1.4. The goal of 24 GB/s is missed by four times.
-More cores gave nothing, so the limit there is not the middle's CPU, and is not yet traced. With incompressible bytes on 8 cores each neighbour costs a fifth more, and the three agents' sum rises from 2.73 to 2.87.
+More cores gave nothing, so the limit there is not the middle's CPU, and was [traced later](middle-rate.md). With incompressible bytes on 8 cores each neighbour costs a fifth more, and the three agents' sum rises from 2.73 to 2.87.
 
 In the same sitting, an outside judge's scaled restart of 400 servers took 87.1, 86.0 and 87.3 s before, and 85.3, 84.9 and 85.2 s after, with no promise broken. Which change gave that is not known.
+
+## A separate review
+
+It read `wire/src/records`, `hop` and `transport/src/tcp` as of bc7952a3, had written none of them, and **found no fault.** It ran no test of its own.
+
+| question | finding |
+| --- | --- |
+| Does a nonce seal two contents? | No. Only `begin_parcel` gives a sealer a parcel's cipher, and it draws the secret itself. A received secret reaches a sealer only in `announce`, as content under the link's key. An answer that fails midway ends its stream. |
+| Can a secret leave unprotected? | `can_carry` requires an encrypted link of the same strength. For a clear link the chunk is read from the tier again. |
+| Is anything sent on unverified? | A parcel is kept only once every tag, its end and the chunk's hash were right, and is given out only while the tier holds the chunk. The first bytes of a second try are dropped. |
+| Can a secret be taken for content? | Both ends know where a parcel begins from the stream's greeting, also when the server has no thread to spare. A wrong guess would fail a tag. |
+| Can the follower misread a parcel? | One with a coding's headers answers only a request for a coding, and a bare one only a request for none. |
+| What does a false receipt give? | The buffer is filled again early. That follower sees other ciphertext, without its secret. A receipt for nothing ends the stream. |
+| Can an upstream inflate what we send? | A parcel of tiny records is not kept. |
+
+Secrets are dropped but not wiped, as with the links' keys, so a dump of the agent's memory may hold old ones.
+The reviewer [then changed](middle-rate.md#what-was-kept) how records reach their buffer. Nobody else has read that change.

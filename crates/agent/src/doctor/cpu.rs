@@ -17,8 +17,8 @@ use super::size;
 const MOVING: f64 = 0.35e-9;
 /// What coded bytes add to that, since they cannot leave by `sendfile`.
 const COPYING: f64 = 0.1e-9;
-/// What each byte on an encrypted link adds. A relay opens it, and sends on the ciphertext that came.
-const ENCRYPTING: f64 = 0.15e-9;
+/// What each byte on an encrypted link adds, in the middle of a chain. A relay opens it, and keeps the ciphertext to send on.
+const ENCRYPTING: f64 = 0.35e-9;
 /// What coding leaves of BF16.
 const CODED_SIZE: f64 = 0.68;
 /// The share of its cores that a load keeps busy at best, since its threads also wait for each other.
