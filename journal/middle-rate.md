@@ -40,7 +40,7 @@ We had no counters to confirm it. But only what touches memory gets dearer with 
 | zeroing pages | 121 | 208 | 121 | 189 |
 | all, with TCP and wake-ups | 1,200 | 1,750 | 1,190 | 1,450 |
 
-The profiles are from different sittings. In one with call graphs, on 8 cores, receiving TCP took 12% beside its copy, the sending threads 10%, and the agent's own thread 2%.
+The profiles are from different sittings, and the later two from the build with switches. In one with call graphs, on 8 cores, receiving TCP took 12% beside its copy, the sending threads 10%, and the agent's own thread 2%.
 
 ## Wrong guesses
 
@@ -84,6 +84,14 @@ On 32 cores the first saves 13% of the CPU and the second 5%. On 8 they save abo
 
 The second row gained a fifth in the second sitting too, and nothing on 8 cores in the first. We take it that the holder's bytes are still in a cache when the middle reads them, which no real link allows.
 Fixed buffers cannot be undone, need a privilege or a raised `rmem_max`, and would hold a stream to 100 MB/s behind 5 ms of queue. So they were not kept.
+
+A limit on unsent bytes would be safe, so a fourth sitting gave it five runs. It gained nothing:
+
+| GB/s, median and range | 8 cores | 16 | 32 |
+| --- | --- | --- | --- |
+| as kept | 6.4 (5.7 to 6.7) | 7.5 (6.2 to 7.8) | 6.9 (5.6 to 7.7) |
+| 256 KiB | 6.1 (5.5 to 6.2) | 7.4 (6.2 to 7.9) | 7.1 (6.8 to 8.0) |
+| 1 MiB | 6.5 (5.6 to 6.8) | 7.2 (6.2 to 7.4) | 7.1 (5.4 to 8.3) |
 
 ## Ready pages
 
