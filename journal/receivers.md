@@ -92,6 +92,17 @@ The earlier build had nearly all of these rules, and took 14.3 to 15.0 s with no
 The later builds also have "Let neighbouring chunks share one request to storage" and other changes beneath the chains, so try those first.
 On them, uplinks at a fifth took 21.0 and 22.3 s even if every rack at half speed was gone around, 22.1 and 21.5 with 0.6 of the peak alone, and 23.8 and 22.5 with healthy neighbours too.
 
+**400 simulated nodes with faults did worse too.** These are the mean and the worst of three seeds. We have not traced them, and no 400 real nodes were run.
+
+| | before | after |
+| --- | --- | --- |
+| 25 racks, early, with faults | 1.21, 1.22 | **1.24, 1.29** |
+| the same, until the last engine has its weights | 1.23 | **1.41** |
+| 150 racks, early, with faults | 1.44, 1.55 | **1.60, 1.86** |
+| 150 racks that start over 18 s | 1.67, 1.73 | 1.62, **1.94** |
+
+About 80 nodes with half as many faults did better with the rules for early loads than without: 1.17 for 1.20 in whole racks, and 1.23 for 1.40 scattered. No single rule's removal gained over 0.02 there.
+
 ## What else lost
 
 | attempt | simulated |

@@ -139,4 +139,4 @@ That rack's healthy nodes fetched at full speed, but in the others' order. One l
 
 ## The late rack: fixed
 
-With [the rules for early latecomers](../receivers.md), the late rack keeps its 51 s in all four orders, and its test is strict. The restart of 400 real nodes has not been run with them.
+With [the rules for early latecomers](../receivers.md), the late rack keeps its 51 s in all four orders, and its test is strict. The restart of 400 real nodes has not been run with them, and 400 simulated ones with faults did worse than before, so that run may reopen this.
