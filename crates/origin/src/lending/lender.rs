@@ -24,6 +24,7 @@ use crate::{
         host::Host,
         manifests::LentManifests,
         precheck::{PATIENCE, Precheck},
+        sole_version::SoleVersion,
     },
     manifests::{manifest_from_storage, send_manifest},
     pack::{LentPacks, Pack},
@@ -41,6 +42,7 @@ pub struct Lender {
     manifests: Arc<LentManifests>,
     packs: LentPacks,
     precheck: Precheck,
+    sole_version: SoleVersion,
 }
 
 /// What a connection knows of the version of its last errand, unless the store failed that.
@@ -59,6 +61,7 @@ impl Lender {
             manifests: LentManifests::new(cache.clone(), storage.clone()).into(),
             packs: LentPacks::default(),
             precheck: Precheck::new(),
+            sole_version: SoleVersion::default(),
             storage,
             tcp,
             cache,
@@ -198,7 +201,11 @@ async fn lend(
         &storage.traffic.background,
     )?;
     let allowance = storage.caller.allowances.of(connection, Use::LentBytes)?;
+    let sole = lender.sole_version.enter(model.digest);
     let read = pin!(async {
+        if sole.is_none() && !is_patient {
+            return Err(None);
+        }
         turn.await;
         let attempt = Attempt { model: &model, chunk: id, stretch: Some((file, chunk)), storage };
         let path = place.path_of(file);

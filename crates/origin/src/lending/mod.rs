@@ -9,6 +9,7 @@ mod host;
 mod lender;
 mod manifests;
 pub(crate) mod precheck;
+mod sole_version;
 
 pub use errand::Reply;
 pub use host::Host;
