@@ -16,3 +16,51 @@ The second fix costs no time on sound cards: 4.9 to 5.8 s, against 5.0 to 5.7, i
 
 These passed: cards that flap, lose a tenth or a fifth of their packets, corrupt them (encrypted or not), are deleted, or are all cut at once; a cut of the node's own card;
 a firewall that lets no call in; a node with no cards between two that have them; a restart with other addresses; `--max-send-rate`; and prefetches to disk and to a node that serves.
+
+With the fixes, four links took 5.93 and 5.90 s, a cut card 6.44 and 6.57, and a cut of the node's own card 7.86 and 8.42: as [before](several-links.md), or a little worse for the last.
+Sixteen versions at once over eight cards take 6.6 to 11.8 s, for a floor of 4, and sound links are given up some 40 times. Starting each version at another link gained nothing: 6.9 to 12.1 s.
+
+## Open: our own queue at a lender is taken for overdue
+
+This breaks promises 5 and 76 with no fault, since 5e3e681f. A loader with a link of 60 MB/s asks an HTTP store for 320 MB, in chunks of 4 MiB. Its one mate is idle, and has a steady, slower link.
+
+| versions at once | the mate's MB/s | chunks read twice, of 80: before | since | with the attempt below |
+| --: | --: | --: | --: | --: |
+| 1 | 4 | 0 | 0 | |
+| 8 | 8 | 0 | 2 | 0 |
+| 8 | 4 | 0 | 6 | 1 and 2 |
+| 4 | 2 | 0 | 4 | 2 |
+
+Each version borrows a chunk from the mate. Together they take over 5 s, and `Head::recall_overdue` knows only its own version's queue. The loads end up to 6 s sooner for it.
+
+**Tried, and not kept:** multiplying the wait by this version's share of the node's bytes in flight. That share grows as the others end, and the whole wait then counts.
+It needs the time spent behind our other reads at that lender, or a lender that refuses while it has over a second's bytes to send. Only the second covers different borrowers.
+
+## RDMA
+
+Nothing was found, in nine cases on three emulated guests. One ran 42 loads of five versions through tiers with room for two, with parts, cancelled loads, pauses and late READs, and no tier passed its cap.
+The others: an eviction after a cancelled load with READs in flight; a card that goes down at either end; `rdma link delete` at either end, during which the load simply went on;
+an early reader and a part across a restart; and a holder whose pages change, or whose files are cut, in mid-load. Two of them also had `--interfaces`.
+
+## Storage and the choice of chunks
+
+Six nodes in three racks were judged by an HTTP store's own log. Most runs were on builds from just before runs of neighbouring chunks and the one schedule were merged.
+
+- No rack read a chunk twice with parts, early starts, cancelled loads, late askers or four versions. With 10,000 and 40,000 chunks, six were read twice, in two runs in which the overloaded store had been silent for 5 s.
+- Runs that were cut, stalled or wrong in the middle gave the right bytes, from files and from packs. A file that stayed wrong gave 65.
+- A version whose files hang, crawl or give 503 held up no other for more than 12 s, even with one reader.
+- Eight versions at once under `--max-storage-rate 4MB` read 50 MB in their first 5 s, and ended in 33 to 36 s for 40. That is [P7d](bugs/P7d-first-chunks-beyond-the-cap.md).
+
+Volumes, IPv6 cards and real cards were not tried. Ready pages were not built.
+
+## Checks that changed
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| The simulator's promise 5 (`check_overdue`) | A lent read of 5 s and twenty times its nominal time is a failure. | **Looser than the promise.** It counts queues of our own, and then excuses the rest of the run. So it cannot see the open bug above. |
+| R1's seed, `Tenth` 22003935 | It must pass in one order. | **No fix.** It passes in 400 orders, but without `check_overdue` three of them still read twice after "all but stopped". |
+| P6's lender | It must pass in 32 rounds, where up to 400 were searched for a failure. | As strict. It passed 400, also without `check_overdue`. |
+| N1, N18, P6f, and P5's dead mates | Expected failures now must pass. | Stricter: the same limits and rounds. Read, not run. |
+| The tests of `member/probe.rs`, and `late_lenders_are_probed` | Deleted. | Their subject is gone, with its message. Nothing now checks that the hostile scene `LATE` reaches a recall. |
+| `a_parcel_is_kept_as_it_came_…` | A parcel may go unkept only if its records do not fit. | Stricter. |
+| The two tests of `picker.rs` | They ask for a batch. | As strict, and one checks three chunks for one. |
