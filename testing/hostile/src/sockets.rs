@@ -147,6 +147,7 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         framed(&Hello::LendManifest(model.clone())),
         framed(&Hello::Name(model.clone())),
         framed(&Hello::Reading),
+        framed(&Hello::Rdma { version, by, card: 0 }),
         errand(0),
         errand(1 << 20),
     ];
