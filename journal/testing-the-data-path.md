@@ -20,9 +20,9 @@ a firewall that lets no call in; a node with no cards between two that have them
 With the fixes, four links took 5.93 and 5.90 s, a cut card 6.44 and 6.57, and a cut of the node's own card 7.86 and 8.42: as [before](several-links.md), or a little worse for the last.
 Sixteen versions at once over eight cards take 6.6 to 11.8 s, for a floor of 4, and sound links are given up some 40 times. Starting each version at another link gained nothing: 6.9 to 12.1 s.
 
-## Open: our own queue at a lender is taken for overdue
+## Our own queue at a lender was taken for overdue
 
-This breaks promises 5 and 76 with no fault, since 5e3e681f. A loader with a link of 60 MB/s asks an HTTP store for 320 MB, in chunks of 4 MiB. Its one mate is idle, and has a steady, slower link.
+From 5e3e681f until [R8b](bugs/R8b-other-versions-make-a-lender-look-overdue.md) was fixed, this broke promises 5 and 76 with no fault. A loader with a link of 60 MB/s asks an HTTP store for 320 MB, in chunks of 4 MiB. Its one mate is idle, and has a steady, slower link.
 
 | versions at once | the mate's MB/s | chunks read twice, of 80: before | since | with the attempt below |
 | --: | --: | --: | --: | --: |
@@ -34,7 +34,8 @@ This breaks promises 5 and 76 with no fault, since 5e3e681f. A loader with a lin
 Each version borrows a chunk from the mate. Together they take over 5 s, and `Head::recall_overdue` knows only its own version's queue. The loads end up to 6 s sooner for it.
 
 **Tried, and not kept:** multiplying the wait by this version's share of the node's bytes in flight. That share grows as the others end, and the whole wait then counts.
-It needs the time spent behind our other reads at that lender, or a lender that refuses while it has over a second's bytes to send. Only the second covers different borrowers.
+
+With R8b's fix, four runs of the last three shapes read nothing twice, and ended in about 5.5 s, against 10 to 15 before either change.
 
 ## RDMA
 
@@ -44,7 +45,7 @@ an early reader and a part across a restart; and a holder whose pages change, or
 
 ## Storage and the choice of chunks
 
-Six nodes in three racks were judged by an HTTP store's own log. Most runs were on builds from just before runs of neighbouring chunks and the one schedule were merged.
+Six nodes in three racks were judged by an HTTP store's own log. Runs of neighbouring chunks and the one schedule were tried only on drafts of that work.
 
 - No rack read a chunk twice with parts, early starts, cancelled loads, late askers or four versions. With 10,000 and 40,000 chunks, six were read twice, in two runs in which the overloaded store had been silent for 5 s.
 - Runs that were cut, stalled or wrong in the middle gave the right bytes, from files and from packs. A file that stayed wrong gave 65.
@@ -57,7 +58,7 @@ Volumes, IPv6 cards and real cards were not tried. Ready pages were not built.
 
 | check | what had changed | verdict |
 | --- | --- | --- |
-| The simulator's promise 5 (`check_overdue`) | A lent read of 5 s and twenty times its nominal time is a failure. | **Looser than the promise.** It counts queues of our own, and then excuses the rest of the run. So it cannot see the open bug above. |
+| The simulator's promise 5 (`check_overdue`) | A lent read of 5 s and twenty times its nominal time is a failure. | **Looser than the promise.** It counts queues of our own, and then excuses the rest of the run. So it could not have seen R8b. |
 | R1's seed, `Tenth` 22003935 | It must pass in one order. | **No fix.** It passes in 400 orders, but without `check_overdue` three of them still read twice after "all but stopped". |
 | P6's lender | It must pass in 32 rounds, where up to 400 were searched for a failure. | As strict. It passed 400, also without `check_overdue`. |
 | N1, N18, P6f, and P5's dead mates | Expected failures now must pass. | Stricter: the same limits and rounds. Read, not run. |
