@@ -65,3 +65,10 @@ Volumes, IPv6 cards and real cards were not tried. Ready pages were not built.
 | The tests of `member/probe.rs`, and `late_lenders_are_probed` | Deleted. | Their subject is gone, with its message. Nothing now checks that the hostile scene `LATE` reaches a recall. |
 | `a_parcel_is_kept_as_it_came_…` | A parcel may go unkept only if its records do not fit. | Stricter. |
 | The two tests of `picker.rs` | They ask for a batch. | As strict, and one checks three chunks for one. |
+
+These were read, and not run, in a late draft of the one schedule.
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| P7d, P7e and P7f | Expected failures now must pass, and a new one keeps P7d open. | Stricter: the same limits. |
+| The three tests of `index/scheduler.rs` | Deleted with it. `crates/schedule/tests` has its own. | As strict for the budget and for adapters. Exact shares by popularity, and a reader for every version at all times, are no longer the design: ending times and turns are tested instead. |
