@@ -1,6 +1,6 @@
 # The last hop: from the RAM tier into a GPU
 
-**Not shipped, because it has not run on a GPU.** The loader, its tests and its guide are in [last-hop.patch](last-hop.patch), which applies to 9ee7e18e.
+**Not shipped, because it has not run on a GPU.** The loader, its tests and its guide are in [last-hop.patch](last-hop.patch), which applies to 217be397.
 
 By InstantTensor's published figures, vLLM's default loader needs 21 s to copy 640 GB to eight GPUs, whose links could take it in under 2.
 
