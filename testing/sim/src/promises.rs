@@ -143,12 +143,13 @@ impl World<'_> {
         }
     }
 
-    /// A read has failed once it has taken 5 s and twenty times what it takes any other host. Lest a host's own queues
-    /// be counted, only lenders are taken to have such reads.
+    /// A lent read has failed once it has taken 5 s and twenty times what it takes any other host. That excuses a second
+    /// read only of what this lender had begun for this host by then.
     pub fn check_overdue(&mut self, (host, reader): (HostId, HostId), bytes: usize, waited: Time) {
-        let fleet = &self.scenario.fleet;
-        let usual = Time::from_secs_f64(bytes as f64 / fleet.storage_per_node);
-        self.has_failures |= host != reader && waited >= Node::PROOF.max(usual * 20);
+        let usual = Time::from_secs_f64(bytes as f64 / self.scenario.fleet.storage_per_node);
+        if host != reader && waited >= Node::PROOF.max(usual * 20) {
+            self.overdue.insert((reader, host), self.agenda.now);
+        }
     }
 
     /// These decisions let a domain read again. With nothing failed each is false, whether or not a second read follows.
@@ -185,7 +186,9 @@ impl World<'_> {
         let is_unproven = last.is_some() && *proven == 0;
         *proven = proven.saturating_sub(last.is_some().into());
         self.report.rereads += u64::from(is_reread);
-        if let Some((first, borrower, at)) = last.filter(|_| is_reread && !self.has_failures) {
+        let is_excused = self.has_failures
+            || last.is_some_and(|(first, borrower, at)| self.overdue.get(&(first, borrower)) >= Some(&at));
+        if let Some((first, borrower, at)) = last.filter(|_| is_reread && !is_excused) {
             let has_it = |id: &HostId| self.hosts[*id].copies[model].have.contains(chunk);
             let holders: Vec<_> = (0..self.hosts.len()).filter(has_it).collect();
             let (silence, proofs) = (self.longest_silence, &self.report.false_proofs);
@@ -196,7 +199,7 @@ impl World<'_> {
             );
             self.violate("promise 5", detail);
         }
-        if is_unproven && !self.has_failures {
+        if is_unproven && !is_excused {
             let detail =
                 format!("host {reader} read dropped chunk {chunk} of model {model}, and no proof was logged");
             self.violate("logging proofs", detail);

@@ -55,6 +55,8 @@ pub struct World<'a> {
     last_waited: Time,
     /// Whether anything has happened yet that frees the fleet from promise 5.
     pub has_failures: bool,
+    /// By lender and borrower: when a read was last seen to be long overdue.
+    pub overdue: FxHashMap<(HostId, HostId), Time>,
     /// When the last message from each host to each will be through the queues, and the longest that queues have
     /// kept one host from hearing another. That excuses nothing, but helps to explain a breach.
     last_due: FxHashMap<(HostId, HostId), Time>,
@@ -183,6 +185,7 @@ impl<'a> World<'a> {
             strikes: Vec::new(),
             last_waited: Time::ZERO,
             has_failures: false,
+            overdue: FxHashMap::default(),
             last_due: FxHashMap::default(),
             longest_silence: Time::ZERO,
             uplink_bytes: vec![0; racks],

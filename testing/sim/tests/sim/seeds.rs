@@ -179,7 +179,7 @@ mod no_fresh_seed {
     #[test]
     fn reads_a_chunk_twice_after_a_false_fall() {
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
-        assert_pass(&[(Tenth, 22_003_935)]);
+        expect_failure("R1", "all but stopped", Tenth, 22_003_935);
     }
 
     #[test]
