@@ -158,7 +158,7 @@ def all_or_none(cluster, rng):
 
 
 def unprivileged(cluster, rng):
-    """It cannot hold the gate's device, so it waits, even where root's reader has brought a gate up."""
+    """It holds the gate's device in a sealed ring, so it starts early, whoever has brought the gate up."""
     for is_beside_root in (False, True):
         version = cluster.models.weights("unheld")
         with cluster.guest(etcd=None) as node:
@@ -166,6 +166,5 @@ def unprivileged(cluster, rng):
             others = [started(node, version)] if is_beside_root else []
             load = Load(node, version.ref, hold=None, flags=("--early",))
             wait_until(lambda load=load: load.started or load.ended, PATIENCE_SECONDS)
-            expect(node, "an unprivileged --early waits for the whole version", True, node.has(version))
-            finish([load, *others], "though it could not start early")
-            expect(node, "an unprivileged --early says why it waits", True, "only root" in load.errors.read_text())
+            expect(node, "an unprivileged --early starts early", (True, False), (bool(load.started), node.has(version)))
+            finish([load, *others], "though it is not root's")
