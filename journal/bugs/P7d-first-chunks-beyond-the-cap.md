@@ -1,5 +1,5 @@
 # P7d. Each reader's first chunk of a version is beyond `--max-storage-rate`
-Status: open
+Status: partly fixed
 
 **How it showed.** Twelve nodes loaded three versions of 32 MB in turn, and read 6.5 MB/s for 15 s under a cap of 2 MB/s.
 **Found by.** A separate review of the fleet, on real processes.
@@ -16,3 +16,9 @@ To pay first, or to keep the debt, would leave a load under a low cap with no ch
 Under 200 kB/s, 16 of 24 orders went a minute without a chunk, and the rest still passed the cap.
 
 **Also beyond the cap** is what denied loads [borrow with no grant](N8f-borrowers-pass-the-cap.md): a fifth of it between them, a fortieth each, or a chunk every 40 s each, whichever is most.
+
+## Partly fixed
+
+[The schedule](../schedule.md) keeps the debt for all versions, and no new one begins until it is paid, for two minutes at most. The test above passes.
+Loads that begin together still run ahead by a chunk for each reader: eight versions of 20 MB under a cap of 4 MB/s read 50 MB in their first 5 s, and ended in 33 s for 40.
+`the_cap_on_storage_holds_for_each_readers_first_chunk` is expected to fail.

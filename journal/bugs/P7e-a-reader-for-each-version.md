@@ -1,5 +1,5 @@
 # P7e. Every version has a reader, however small `--storage-readers` is
-Status: open
+Status: fixed
 
 **How it showed.** Twelve nodes each loaded another version on a budget of 2, and 8 read at once.
 **Found by.** A separate review of the fleet, on real processes.
@@ -11,3 +11,8 @@ The backstop keeps promise 4, which allows no minute without a chunk. So version
 To divide the readers among domains that do not feed each other would leave each rack of a large fleet with one.
 **Test.** `crates/cli/tests/cluster/caps.rs::many_versions_share_the_budget_of_readers`, which is expected to fail.
 **Cost.** None.
+
+## Fixed
+
+In [the schedule](../schedule.md), versions take turns of 4 s, and one that waits is told so, which slows its backstop. Nothing is read before the schedule has answered.
+A read that outlasts its turn still counts, so at most twice the budget reads at once. The test above passes. With `--cross-domain false` the flag counts for each domain, which the manual now says.

@@ -12,3 +12,6 @@ A planner sees only its own version's fetches, so a queue of another's is still 
 **Review.** **It caused [P12e](P12e-crawling-member-keeps-a-domain-waiting.md), since fixed:** the last slow fetch could be minutes away, if a member's link has fallen. Its test fails without the fix.
 In 30 orders of messages, `tenth` 5004847 broke a rule in 5 without the fixes of 2e9cb9e and 53ae392, and in none with them. But 20006315 is not cured: 4 of 30 fail either way, one by going alone and reading a chunk twice,
 and three by a minute without a chunk. Both fleets still have false proofs in most orders. All this was in the simulator.
+
+**Later.** Seed 5004847 of `tenth` still read a chunk twice in 6 of 96 orders, though in none of the 32 that its test plays. A rack went alone a second after its own slow read had ended,
+for calls that had timed out behind that read. It now waits 20 s after such a read before it acts on those. None of 64 orders then failed.

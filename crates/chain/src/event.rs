@@ -1,38 +1,23 @@
 //! What goes into a [`Node`](crate::Node), and what comes out.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Health, Level, Message, Part, Proof, Roll, Ticket, Traffic, Trouble};
+use crate::{
+    Addr, Budget, ConnId, Demand, Health, Level, Message, Part, Proof, Roll, Ticket, Traffic, Trouble,
+};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: Addr,
     /// Off only to measure what stealing is worth.
     pub stealing: bool,
+    /// For all versions together. The fleet planner's copy counts, except for a load that starves.
     pub budget: Budget,
     /// What earlier nodes of this agent read from storage: see [`Node::spent`](crate::Node::spent).
     pub spent: ChunkSet,
-}
-
-/// What the whole fleet may ask of storage for this version. The fleet planner's copy counts, except for a load that starves.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Budget {
-    pub readers: u32,
-    pub bytes_per_second: Option<u64>,
-}
-
-/// What a version needs of storage, by its fleet planner.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Demand {
-    /// Nodes that wait for it.
-    pub(crate) loaders: u32,
-    /// The most that could be reading it.
-    pub(crate) readers: u32,
-    /// One reader could have all that is left in flight at once.
-    pub(crate) is_brief: bool,
 }
 
 /// From a node, for the agent's [`Index`](crate::Index).
@@ -76,6 +61,9 @@ pub enum Event {
     LendingFailed(Failure),
     /// Another node knows the version by a name that we have not tried.
     NewName,
+    /// A node of another domain, whose storage has not failed it, asks us to read this chunk. That would count against our
+    /// domain, so it needs a grant from our planner. Answered by [`Action::Lend`], unless that planner is silent.
+    Errand(ChunkId),
     /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead,
     /// unless storage has failed that node.
     Lent(ChunkId),
@@ -188,6 +176,8 @@ pub enum Action {
     /// Its answer comes again whenever it changes.
     Request(Request),
     Fetch(Source, ChunkId),
+    /// The same for neighbours in one file of our own storage, with one request. Each gets its [`Event::Fetched`].
+    Read(Range<ChunkId>),
     /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
     Abort(Source),
     /// The same for one read of storage, our own or a lender's.
@@ -195,6 +185,8 @@ pub enum Action {
     /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces earlier ones
     /// beyond [`Source::manifest_fetches`].
     FetchManifest(Source),
+    /// Whether we may run an [`Event::Errand`].
+    Lend(ChunkId, bool),
     /// Tell this lender by what name we know the version. Nothing comes back.
     TellName(Addr),
     /// Ask this agent whether its storage gives it this chunk, or for the manifest. It has [`Node::INQUIRY`](crate::Node::INQUIRY).

@@ -22,9 +22,9 @@ mod talk;
 mod timing;
 mod transfer;
 
+pub use chainload_schedule::{Budget, Demand};
 pub use event::{
-    Action, Budget, Config, Demand, Directory, Event, Failure, Inventory, Note, Outcome, Reason, Request,
-    Source, Want,
+    Action, Config, Directory, Event, Failure, Inventory, Note, Outcome, Reason, Request, Source, Want,
 };
 pub use health::{Health, Meter, PeakRates, Traffic};
 pub use index::Index;

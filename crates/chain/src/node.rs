@@ -5,8 +5,8 @@ use std::{mem, sync::Arc};
 use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Addr, Config, ConnId, Demand, Directory, Event, Level, Message, Meter, Outcome, Request, Source,
-    Status, Time, Traffic,
+    Action, Addr, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Request, Source, Status,
+    Time, Traffic,
     health::Queue,
     member::Member,
     ms,
@@ -39,8 +39,8 @@ pub struct Node {
     deputy: Option<Addr>,
     /// When we last began a read for another node.
     lent_at: Option<Time>,
-    /// As the index was last told.
-    demand: Option<Demand>,
+    /// The index may have a demand from our fleet planner.
+    has_demand: bool,
 }
 
 /// Which parts have had an event since they last acted.
@@ -81,7 +81,7 @@ impl Node {
             aside_until: Time::ZERO,
             deputy: None,
             lent_at: None,
-            demand: None,
+            has_demand: false,
         }
     }
 
@@ -264,10 +264,17 @@ impl Node {
         self.lines.close_all(Role::Planner(level));
         if level == Level::Fleet {
             self.fleet = None;
+            self.withdraw_demand();
         } else {
             self.domain = None;
             self.lines.close_all(Role::Follower(Level::Fleet));
             self.lines.close_all(Role::Border);
+        }
+    }
+
+    fn withdraw_demand(&mut self) {
+        if mem::take(&mut self.has_demand) {
+            self.lines.act(Action::Request(Request::Budget(None)));
         }
     }
 
@@ -355,10 +362,9 @@ impl Node {
                 roster.why_alone = alone[roster.level as usize];
             }
             self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));
-            self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, seats, lines));
-            let demand = self.fleet.as_ref().and_then(|planner| planner.demand);
-            if mem::replace(&mut self.demand, demand) != demand {
-                lines.act(Action::Request(Request::Budget(demand)));
+            self.fleet.take_if(|planner| !planner.poll(due.tick, seats, lines));
+            if self.fleet.is_none() {
+                self.withdraw_demand();
             }
         }
     }
@@ -387,11 +393,10 @@ impl Node {
                 self.lines.is_large_fleet = directory.seats.len() >= LARGE_FLEET;
                 (self.directory, self.due.planners) = (Some(directory), true);
             }
-            Event::Budget(budget) if budget == self.config.budget => return,
             Event::Budget(budget) => {
-                self.config.budget = budget;
-                self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
+                self.fleet.iter_mut().for_each(|planner| planner.share.handle_budget(budget));
                 self.due.planners = true;
+                return;
             }
             Event::Roll(roll) => {
                 let roster = match roll.ticket.level {
@@ -429,6 +434,7 @@ impl Node {
                 }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
+            Event::Errand(chunk) => self.member.handle_errand(chunk, lines),
             Event::Lent(chunk) => {
                 self.lent_at = Some(lines.now);
                 self.member.spend(chunk, lines)
@@ -568,7 +574,9 @@ impl Node {
                         _ = self.domain.get_or_insert_with(|| DomainPlanner::new(stealing, lines.now))
                     }
                     Level::Fleet => {
-                        _ = self.fleet.get_or_insert_with(|| FleetPlanner::new(stealing, lines.now))
+                        let budget = self.config.budget;
+                        self.fleet.get_or_insert_with(|| FleetPlanner::new(stealing, budget, lines.now));
+                        self.has_demand = true;
                     }
                 }
                 self.member.has_planned |= level == Level::Domain;

@@ -66,6 +66,10 @@ fn load(own_cap: Option<u64>, limit: Time, commands: impl Fn(u32) -> Vec<Command
                     it.landed += 1;
                     events.push(Event::Fetched(Source::Storage, chunk, Outcome::Landed));
                 }
+                Action::Read(run) => {
+                    it.landed += run.len() as u32;
+                    events.extend(run.map(|chunk| Event::Fetched(Source::Storage, chunk, Outcome::Landed)));
+                }
                 Action::Fetch(lender, chunk) => borrowed.push((lender, chunk)),
                 Action::Abort(source) => {
                     let aborted = borrowed.extract_if(.., |(lender, _)| *lender == source);

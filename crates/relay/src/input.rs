@@ -1,7 +1,7 @@
 //! Everything that a session or the index can be told.
 
 use std::{
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, Weak},
 };
 
@@ -30,6 +30,8 @@ pub enum Input {
     Restored(ChunkId),
     /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),
+    /// Whether we may read this chunk for that agent.
+    Errand(ChunkId, SocketAddr, oneshot::Sender<bool>),
     Fail(RelayError),
     /// See [`QueuedPart`](crate::session::order::QueuedPart).
     Queued(Weak<ChunkSet>),

@@ -1,11 +1,16 @@
 //! Getting word to a version's session, which is started when it is first needed.
 
-use std::{io, net::IpAddr, sync::Arc};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use chainload_chain::{Event, Failure};
 use chainload_model::{ChunkId, Digest, ModelRef};
 use chainload_origin::lending::Host;
 use chainload_transport::allowance::{Share, Use};
+use tokio::sync::oneshot;
 
 use crate::{
     context::Context,
@@ -72,6 +77,12 @@ impl Host for Sessions {
 
     fn refuses(&self, model: &ModelRef, chunk: Option<ChunkId>) -> bool {
         self.0.sessions.lock().get(&model.digest).is_some_and(|it| it.refusals.refuses(model, chunk))
+    }
+
+    async fn may_lend(&self, version: Digest, chunk: ChunkId, by: SocketAddr) -> bool {
+        let (reply, answer) = oneshot::channel();
+        self.send(version, Input::Errand(chunk, by, reply));
+        answer.await.unwrap_or(false)
     }
 
     fn is_loading(&self, version: Digest) -> bool {

@@ -19,6 +19,8 @@ use self::{
 const REVIEW: Duration = Duration::from_millis(500);
 /// A version may end this far beyond its floor, so that small ones which come later need not wait for it.
 const LEEWAY: f64 = 1.03;
+/// Versions that come within this time have waited alike. A large one's manifest takes longer, and so does its last chunk's way round.
+const TOGETHER: Duration = Duration::from_secs(2);
 /// Reading may be this far ahead of the cap before a new version waits.
 const BURST: Duration = Duration::from_secs(1);
 /// Less than a load's backstop waits, while it has reason to hope.
@@ -44,8 +46,8 @@ pub struct Demand {
     pub readers: u32,
     /// One reader could have all of it in flight at once.
     pub is_brief: bool,
-    /// Some read of it may be in flight.
-    pub is_reading: bool,
+    /// Those that have been granted reads of it, and have yet to end them. That follows its share, but late.
+    pub reading: u32,
 }
 
 pub struct Schedule<K> {
@@ -61,8 +63,9 @@ pub struct Schedule<K> {
 
 struct Version {
     demand: Demand,
-    /// The schedule's `read_bytes` when it came.
+    /// The schedule's `read_bytes` when it came, or the last that came with it.
     came: u64,
+    since: Duration,
     /// The most that has been left to read since then, of all versions. In any order, somebody waits for that much.
     floor: u64,
     turn: Turn,
@@ -81,7 +84,18 @@ impl<K: Ord + Copy> Schedule<K> {
     pub fn set_demand(&mut self, key: K, demand: Option<Demand>, now: Duration) {
         let Some(demand) = demand else { return self.is_due |= self.versions.remove(&key).is_some() };
         let (came, turn) = (self.read_bytes, Turn::new(now));
-        let new = || Version { demand, came, floor: 0, turn, usage: width::Usage::default(), told: None };
+        if !demand.is_brief && !self.versions.contains_key(&key) {
+            self.versions.values_mut().filter(|it| now < it.since + TOGETHER).for_each(|it| it.came = came);
+        }
+        let new = || Version {
+            demand,
+            came,
+            since: now,
+            floor: 0,
+            turn,
+            usage: width::Usage::default(),
+            told: None,
+        };
         let version = self.versions.entry(key).or_insert_with(new);
         let old = std::mem::replace(&mut version.demand, demand);
         let read = demand.read_bytes.saturating_sub(old.read_bytes);
@@ -91,7 +105,7 @@ impl<K: Ord + Copy> Schedule<K> {
         let shape = |it: Demand| (it.readers, it.is_brief, it.left_bytes == 0);
         self.is_due |= version.told.is_none()
             || shape(old) != shape(demand)
-            || (old.is_reading != demand.is_reading && !version.turn.is_on());
+            || (old.reading > 0 && demand.reading == 0 && !version.turn.is_on());
     }
 
     pub fn len(&self) -> usize {
@@ -122,26 +136,18 @@ impl<K: Ord + Copy> Schedule<K> {
         let mut all = Vec::from_iter(self.versions.iter_mut().filter(|(_, it)| it.demand.left_bytes > 0));
         let left = all.iter().fold(0, |sum: u64, (_, it)| sum.saturating_add(it.demand.left_bytes));
         all.iter_mut().for_each(|(_, it)| it.floor = it.floor.max(left));
-        let usages = all
-            .iter_mut()
-            .filter(|(_, it)| !it.demand.is_brief)
-            .map(|(_, it)| (&mut it.usage, it.told.map_or(0, |told| told.readers.min(it.demand.readers))));
+        let lasting = all.iter_mut().filter(|(_, it)| !it.demand.is_brief);
+        let usages = lasting.map(|(_, it)| (&mut it.usage, it.demand.reading));
         let width = self.width.review(usages, whole.readers, seconds);
         let job = |it: &Version| {
             let waited = self.read_bytes - it.came;
             Job { demand: it.demand, deadline: it.floor as f64 * LEEWAY - waited as f64 }
         };
-        let lasting = Vec::from_iter(all.iter().filter(|(_, it)| !it.demand.is_brief).map(|(_, it)| job(it)));
-        let for_order = whole.readers - turns::places(lasting.len(), whole.readers);
-        let mut favoured = order::deal(&lasting, 0, for_order, width).into_iter();
-        let mut takers = Vec::from_iter(all.iter_mut().map(|(_, Version { demand, turn, .. })| Taker {
-            demand: *demand,
-            is_favoured: !demand.is_brief && favoured.next() > Some(0),
-            turn,
-        }));
+        let mut takers =
+            Vec::from_iter(all.iter_mut().map(|(_, it)| Taker { demand: it.demand, turn: &mut it.turn }));
         let room = turns::deal(&mut takers, whole.readers, is_in_debt, now);
         let on = all.iter().filter(|(_, it)| it.turn.is_on()).map(|(_, it)| job(it));
-        let readers = order::deal(&Vec::from_iter(on), 1, room, width);
+        let readers = order::deal(&Vec::from_iter(on), room, width);
         let mut shares = with_rates(&readers, whole).into_iter();
         let none = Budget { readers: 0, bytes_per_second: whole.bytes_per_second.and(Some(0)) };
         let tell = |(&key, version): (&K, &mut Version)| {

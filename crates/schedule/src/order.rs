@@ -17,14 +17,14 @@ pub struct Job {
     pub deadline: f64,
 }
 
-/// Each gets the `least` of the `room`, and no more than it can use. Only readers that are left over go beyond the `width`.
-pub fn deal(jobs: &[Job], least: u32, room: u32, width: u32) -> Vec<u32> {
-    let order = order(jobs, f64::from(least) / f64::from(room.max(1)));
+/// Each gets one of the `room`, and no more than it can use. Only readers that are left over go beyond the `width`.
+pub fn deal(jobs: &[Job], room: u32, width: u32) -> Vec<u32> {
+    let order = order(jobs, 1.0 / f64::from(room.max(1)));
     let needs = needs(jobs, &order, room, width);
-    let (mut readers, mut free) = (vec![least; jobs.len()], room.saturating_sub(jobs.len() as u32 * least));
-    let wanted: u32 = needs.iter().map(|need| need.saturating_sub(least)).sum();
+    let (mut readers, mut free) = (vec![1; jobs.len()], room.saturating_sub(jobs.len() as u32));
+    let wanted: u32 = needs.iter().map(|need| need.saturating_sub(1)).sum();
     // If the floor is out of reach, all miss it alike.
-    let met = |need: &u32| least + need.saturating_sub(least) * free.min(wanted) / wanted.max(1);
+    let met = |need: &u32| 1 + need.saturating_sub(1) * free.min(wanted) / wanted.max(1);
     let first = Vec::from_iter(needs.iter().map(met));
     let limits: [&dyn Fn(usize) -> u32; 4] = [&|at| first[at], &|at| needs[at], &|_| width, &|_| room];
     for limit in limits {
@@ -65,7 +65,9 @@ fn needs(jobs: &[Job], order: &[usize], room: u32, width: u32) -> Vec<u32> {
     let (mut idle, mut draining) = (0u32, 0);
     for &at in order {
         let Job { demand: Demand { servers, left_bytes, readers, .. }, deadline } = jobs[at];
+        // One server's link may take no more than a third of the readers, and no width shows that until its turn.
         let by_then = readers.saturating_add(idle).saturating_mul(UNCROWDED).min(width).min(room);
+        let by_then = by_then.min(servers.saturating_mul(room.div_ceil(3)));
         let short = left_bytes as f64
             - f64::from(by_then) / f64::from(room) * (deadline - turn).max(left_bytes as f64);
         let need = short / turn.max(1.0) * f64::from(room);

@@ -1,8 +1,8 @@
-//! Which versions read at all. Those that the order favours do, and the rest take turns at one reader each, so none starves.
+//! Which versions read at all. While there are no more of them than readers, all do. Otherwise they take turns.
 //!
 //! Brief ones, such as adapters, mostly wait for their plans, and hundreds of them would leave every model one reader. So
-//! they take at most a quarter of the budget from lasting ones, and may go beyond it by half. Another half is for reads
-//! that outlast their turns. At most twice the budget thus reads at once.
+//! they take at most a quarter of the budget from lasting ones, and may go beyond it. What is left of twice the budget is
+//! for reads that outlast their turns.
 
 use std::time::Duration;
 
@@ -10,8 +10,6 @@ use crate::{Demand, order::worth};
 
 /// Long beside a change of plan, and short beside the 25 s after which a starved load reads unbidden.
 const TURN: Duration = Duration::from_secs(4);
-/// Up to so many lasting versions need no turns. Beyond that, each has one turn in three if the budget allows.
-const FEW_VERSIONS: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub struct Turn {
@@ -22,7 +20,6 @@ pub struct Turn {
 
 pub struct Taker<'a> {
     pub demand: Demand,
-    pub is_favoured: bool,
     pub turn: &'a mut Turn,
 }
 
@@ -36,33 +33,25 @@ impl Turn {
     }
 }
 
-/// The readers at which so many lasting versions take turns.
-pub fn places(lasting: usize, budget: u32) -> u32 {
-    (lasting as u32).min(FEW_VERSIONS.max(lasting as u32 / 3)).min(budget)
-}
-
 /// Returns how many readers there are for those whose turn it is. While reading `is_in_debt` to the cap, none has its first.
 pub fn deal(all: &mut [Taker], budget: u32, is_in_debt: bool, now: Duration) -> u32 {
-    // After the favoured come those in mid-turn, then whoever has waited longest, and then those whose turns are over.
-    let rank = |Taker { is_favoured, turn, .. }: &Taker| match turn.is_on {
-        true => (!is_favoured, if now < turn.since + TURN { 0 } else { 2 }, now - turn.since),
-        false => (!is_favoured, 1, turn.since),
+    // Those in mid-turn, then whoever has waited longest, and then those whose turns are over.
+    let rank = |Taker { turn, .. }: &Taker| match turn.is_on {
+        true => (if now < turn.since + TURN { 0 } else { 2 }, now - turn.since),
+        false => (1, turn.since),
     };
     all.sort_by(|a, b| rank(a).cmp(&rank(b)).then(worth(&b.demand).total_cmp(&worth(&a.demand))));
     let may_read = |it: &Taker| it.turn.has_had_one || !is_in_debt;
-    let is_busy = |it: &Taker| it.turn.is_on || it.demand.is_reading;
+    let is_busy = |it: &Taker| it.turn.is_on || it.demand.reading > 0;
     let count = |is_it: &dyn Fn(&Taker) -> bool| all.iter().filter(|it| is_it(it)).count() as u32;
-    let (lasting, most) = (count(&|it| !it.demand.is_brief), budget + budget / 2);
+    let (lasting, most) = (count(&|it| !it.demand.is_brief), budget * 2 - budget.div_ceil(8));
     let yielded = count(&|it| it.demand.is_brief && may_read(it)).min(budget.div_ceil(4));
     // A budget of one is not divided, so both kinds take their turns at it.
-    let for_lasting =
-        (count(&|it| it.is_favoured) + places(lasting as usize, budget)).min(budget - yielded).max(1);
-    let for_brief = most - lasting.min(1) * (budget - yielded);
+    let places = [(budget - yielded).max(1), most - lasting.min(1) * (budget - yielded)];
     let (mut on, mut may_begin) = ([0; 2], (budget * 2).saturating_sub(count(&is_busy)));
     for taker in all {
         let (kind, begins) = (usize::from(taker.demand.is_brief), u32::from(!is_busy(taker)));
-        let has_room = on[kind] < [for_lasting, for_brief][kind] && on[0] + on[1] < most;
-        let is_on = may_read(taker) && has_room && begins <= may_begin;
+        let is_on = may_read(taker) && on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
         if is_on {
             (on[kind], may_begin) = (on[kind] + 1, may_begin - begins);
         }

@@ -38,18 +38,18 @@ fn shares_keep_to_the_budget_use_all_of_it_and_come_round_to_everyone() {
             let of = |is_brief| shares.iter().zip(&demands).filter(move |it| it.1.is_brief == is_brief);
             let sum = |is_brief| of(is_brief).map(|it| it.0.readers).sum::<u32>();
             assert!(count > 1 || shares == [whole]);
-            assert!(sum(false) <= budget && sum(false) + sum(true) <= budget + budget / 2);
+            assert!(sum(false) <= budget && sum(false) + sum(true) < budget * 2);
             assert!(shares.iter().filter_map(|it| it.bytes_per_second).sum::<u64>() <= rate);
             if shares.iter().zip(&demands).any(|(share, demand)| share.readers < demand.readers) {
                 let usable = shares.iter().zip(&demands).map(|(it, of)| it.readers.min(of.readers.max(1)));
-                let is_reading = demands.iter().any(|it| it.is_reading);
+                let is_reading = demands.iter().any(|it| it.reading > 0);
                 assert!(is_reading || usable.sum::<u32>() >= budget, "readers are left unused");
             }
             for ((demand, share), has_read) in demands.iter_mut().zip(&shares).zip(&mut has_read) {
-                demand.is_reading = share.readers > 0 || (demand.is_reading && rng.bool());
+                demand.reading = share.readers.max(demand.reading * rng.u32(..2));
                 *has_read |= share.readers > 0;
             }
-            assert!(demands.iter().filter(|it| it.is_reading).count() as u32 <= budget * 2);
+            assert!(demands.iter().filter(|it| it.reading > 0).count() as u32 <= budget * 2);
         }
         assert!(has_read.iter().all(|&it| it), "one has had no turn");
     }

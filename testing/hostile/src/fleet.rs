@@ -232,6 +232,11 @@ impl Fleet {
                 let outcome = if self.serves(source, chunk) { Outcome::Landed } else { Outcome::Failed };
                 self.underway.push_back((node, Event::Fetched(source, chunk, outcome)));
             }
+            Action::Read(run) => {
+                assert!(run.end <= self.manifest.chunk_count(), "node {node} reads chunks {run:?}");
+                self.underway
+                    .extend(run.map(|it| (node, Event::Fetched(Source::Storage, it, Outcome::Landed))));
+            }
             Action::Abort(source) | Action::AbortRead(source, _) => {
                 for (.., chunk) in self.overdue.extract_if(.., |it| (it.0, it.1) == (node, source)) {
                     self.underway.push_back((node, Event::Fetched(source, chunk, Outcome::Failed)));
@@ -243,6 +248,9 @@ impl Fleet {
             }
             Action::Request(Request::Roll(ticket)) => {
                 self.underway.push_back((node, Event::Roll(Roll::of_all(ticket, &directory_of(node)))));
+            }
+            Action::Request(Request::Budget(Some(_))) => {
+                self.underway.push_back((node, Event::Budget(Budget { readers: 4, bytes_per_second: None })));
             }
             Action::Fail(_) => self.restock(node, Want::Nothing),
             _ => {}

@@ -15,6 +15,8 @@ pub struct Report {
     pub needless_copies: f64,
     /// Reads of a chunk that the same rack had read before, and that someone still held.
     pub rereads: u64,
+    /// For chunks, to storage.
+    pub requests: u64,
     /// The most hosts that were reading chunks from storage at once.
     pub peak_readers: usize,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.

@@ -3,7 +3,7 @@
 use crate::{
     Addr, ConnId, Level, Message, Time,
     talk::{Answer, Coverage, Lines, Role},
-    timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, RETRY},
+    timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, RETRY},
 };
 
 /// Counts roll calls. An answer is good for those that began before its question was sent.
@@ -106,6 +106,11 @@ impl Contact {
 
     pub fn is_far_and_unheard(&self) -> bool {
         matches!(self.state, State::Calling(..)) && self.round_trip > FAR
+    }
+
+    /// Even if it has stopped, a deputy may be planning in its place.
+    pub fn is_out_of_reach(&self, lines: &Lines) -> bool {
+        !matches!(self.state, State::Listed { .. }) || lines.waited(self.since) > DEAD + self.round_trip * 4
     }
 
     pub fn hang_up(&self, lines: &mut Lines) {

@@ -100,6 +100,12 @@ impl Contacts {
         if self.unbounded.is_empty() { each.min().unwrap_or(Coverage::Whole) } else { Coverage::Unbounded }
     }
 
+    /// Of those whom the directory names, and ourselves.
+    pub fn share_in_reach(&self, lines: &Lines) -> f64 {
+        let lost = self.all.values().filter(|(contact, _)| contact.is_out_of_reach(lines)).count();
+        1.0 - lost as f64 / (self.all.len() + 1) as f64
+    }
+
     /// Keeps in touch with those who are `known` while anyone needs that, and makes new rolls. Returns the work that it took.
     pub fn poll(&mut self, known: &[Addr], is_watched: bool, lines: &mut Lines) -> usize {
         if is_watched || !self.subscribers.is_empty() {

@@ -9,7 +9,6 @@
 
 mod contact;
 mod contacts;
-mod scheduler;
 #[cfg(test)]
 mod tests;
 mod watchers;
@@ -17,8 +16,9 @@ mod watchers;
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use chainload_model::Digest;
+use chainload_schedule::Schedule;
 
-use self::{contacts::Contacts, scheduler::Scheduler, watchers::Watchers};
+use self::{contacts::Contacts, watchers::Watchers};
 use crate::{
     Action, Addr, Budget, ConnId, Directory, Event, Level, Message, Meter, Request, Time,
     talk::{Coverage, Key, Lines, Role},
@@ -41,7 +41,7 @@ pub struct Index {
     changed: BTreeSet<Key>,
     /// For all versions together.
     budget: Budget,
-    scheduler: Scheduler,
+    schedule: Schedule<Digest>,
     budgets: Vec<(Digest, Budget)>,
     is_due: bool,
     work: usize,
@@ -51,7 +51,7 @@ pub struct Index {
 
 impl Index {
     pub fn new(me: Addr, budget: Budget, now: Time) -> Self {
-        let (directory, own, watchers, changed, scheduler, budgets, is_due, work, aside_until) =
+        let (directory, own, watchers, changed, schedule, budgets, is_due, work, aside_until) =
             Default::default();
         let contacts = [Level::Domain, Level::Fleet].map(Contacts::new);
         Self {
@@ -62,7 +62,7 @@ impl Index {
             watchers,
             changed,
             budget,
-            scheduler,
+            schedule,
             budgets,
             is_due,
             work,
@@ -89,7 +89,7 @@ impl Index {
         self.advance(now);
         match request {
             Request::Roll(ticket) => self.contacts[ticket.level as usize].subscribe(version, ticket),
-            Request::Budget(demand) => self.scheduler.set_demand(version, demand),
+            Request::Budget(demand) => self.schedule.set_demand(version, demand, now),
         }
         self.is_due = true;
     }
@@ -97,7 +97,7 @@ impl Index {
     /// The version's node has been dropped.
     pub fn forget(&mut self, version: Digest) {
         self.contacts.iter_mut().for_each(|contacts| contacts.unsubscribe(version));
-        self.scheduler.set_demand(version, None);
+        self.schedule.set_demand(version, None, self.lines.now);
     }
 
     /// Takes ticks, directories and the events of its connections.
@@ -160,7 +160,7 @@ impl Index {
 
     /// It needs no ticks until its next event.
     pub fn is_idle(&self) -> bool {
-        self.lines.is_empty() && self.contacts.iter().all(Contacts::is_idle) && self.scheduler.is_idle()
+        self.lines.is_empty() && self.contacts.iter().all(Contacts::is_idle) && self.schedule.is_idle()
     }
 
     fn advance(&mut self, now: Time) {
@@ -198,7 +198,14 @@ impl Index {
     }
 
     fn pass(&mut self) {
-        self.budgets.extend(self.scheduler.poll(self.budget, &mut self.work));
+        if self.schedule.is_due(self.lines.now) {
+            self.work += self.schedule.len();
+            // Domains that do not answer may have a planner of their own, which takes their share of the cap.
+            let reach = self.contacts[Level::Fleet as usize].share_in_reach(&self.lines);
+            let bytes_per_second = self.budget.bytes_per_second.map(|cap| (cap as f64 * reach) as u64);
+            self.budgets
+                .extend(self.schedule.review(Budget { bytes_per_second, ..self.budget }, self.lines.now));
+        }
         let (lines, [members, seats]) = (&mut self.lines, &mut self.contacts);
         for watchers in &mut self.watchers {
             watchers.forget_closed(lines);

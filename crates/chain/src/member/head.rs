@@ -1,11 +1,11 @@
 //! Reading storage, as the head of a chain. Only granted chunks are read, and a chunk is claimed the
 //! moment its read begins: this is the one place that orders claims against steals.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::depth::Depth;
+use super::{depth::Depth, runs};
 use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
@@ -74,6 +74,8 @@ struct Channel {
     window: Window,
     /// Adds to the window, which suits only a source that answers promptly and evenly.
     depth: Depth,
+    /// In flight behind the first of their runs. Only that one shows the store's delay, so the depth knows no other.
+    following: ChunkSet,
     backoff: Backoff,
     /// A lender whose read we took back is not asked again in this load, unless our own storage fails us.
     was_overdue: bool,
@@ -82,9 +84,20 @@ struct Channel {
 }
 
 impl Channel {
-    fn fetch(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) -> u32 {
-        let len = needs.fetch(chunk, source, &mut self.window, lines);
-        self.depth.start(chunk, len, lines.now);
+    fn fetch_run(
+        &mut self,
+        run: Range<ChunkId>,
+        source: Source,
+        needs: &mut Needs,
+        lines: &mut Lines,
+    ) -> u32 {
+        let mut len = needs.begin(run.start, &mut self.window, lines.now);
+        self.depth.start(run.start, len, lines.now);
+        for chunk in run.clone().skip(1) {
+            len = len.saturating_add(needs.begin(chunk, &mut self.window, lines.now));
+            self.following.insert(chunk);
+        }
+        lines.act(if run.len() > 1 { Action::Read(run) } else { Action::Fetch(source, run.start) });
         len
     }
 
@@ -157,7 +170,7 @@ impl Head {
             && !own.backoff.is_resting(lines.now);
         if may_read {
             self.granted.remove(chunk);
-            own.fetch(chunk, Source::Storage, needs, lines);
+            own.fetch_run(chunk..chunk + 1, Source::Storage, needs, lines);
         }
         may_read
     }
@@ -230,10 +243,12 @@ impl Head {
         for (chunk, _) in self.recalled.extract_if(.., |_, at| *at + PROOF < lines.now) {
             self.returned.insert(chunk);
         }
-        for (&source, Channel { window, depth, .. }) in &self.channels {
+        for (&source, Channel { window, depth, following, .. }) in &self.channels {
             // Only the planner can tell whether what is usual here is slow.
             let patience = depth.usual(0).map_or(DEAD, |usual| (usual * 2).clamp(LATE_READ, DEAD));
             for (chunk, asked) in window.chunks() {
+                let patience =
+                    if following.contains(chunk) { patience * runs::MAX_CHUNKS / 2 } else { patience };
                 let is_late = self.late.contains(chunk) || lines.waited(depth.due_since(asked)) > patience;
                 if !is_late || self.abandoned.contains(chunk) {
                     continue;
@@ -370,7 +385,11 @@ impl Head {
             if is_aside && source != Source::Storage && self.channels[&source].backoff.failures() > 0 {
                 break;
             }
-            self.read(chunk, source, needs, lines);
+            let channel = &self.channels[&source];
+            let is_smooth =
+                source == Source::Storage && channel.backoff.failures() == 0 && self.checked.is_none();
+            let pace = if is_smooth { channel.window.rate(traffic.memory, now) } else { 0.0 };
+            self.read_run(runs::choose(chunk, pace, &self.granted, needs), source, needs, lines);
         }
         // Grants come through the same queue as chunks, and we ask when a third is left.
         let contested = self.own_reads().0.contested_bytes(now) * 3.0;
@@ -408,10 +427,14 @@ impl Head {
     }
 
     pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
+        self.read_run(chunk..chunk + 1, source, needs, lines)
+    }
+
+    fn read_run(&mut self, run: Range<ChunkId>, source: Source, needs: &mut Needs, lines: &mut Lines) {
         let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
-        self.granted.remove(chunk);
-        self.begun.push(chunk);
-        let len = channel.fetch(chunk, source, needs, lines);
+        self.granted.remove_range(run.clone());
+        self.begun.extend(run.clone());
+        let len = channel.fetch_run(run, source, needs, lines);
         if cap.is_some() {
             channel.owed = (channel.paid_until(cap).max(lines.now.saturating_sub(RETRY)), len);
         }
@@ -484,7 +507,7 @@ impl Head {
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
         channel.window.end(chunk, *outcome == Outcome::Landed, memory, now).then_some(())?;
-        let is_straggler = channel.depth.is_straggler(chunk);
+        let is_straggler = !channel.following.remove(chunk) && channel.depth.is_straggler(chunk);
         channel.depth.end(chunk, *outcome == Outcome::Landed, now);
         self.late.remove(chunk);
         let is_abandoned = self.abandoned.remove(chunk);
@@ -550,8 +573,18 @@ impl Head {
             .channels
             .iter()
             .filter(|(source, c)| self.may_use(**source, use_lenders) && self.is_free(c, now));
+        // While lenders take turns, the planner names first those who have had the fewest.
+        let turn = |source| {
+            self.permit.lenders.iter().position(|&it| self.only_borrows && Source::Lender(it) == source)
+        };
         free.min_by_key(|(source, c)| {
-            (c.backoff.failures(), !c.window.has_room(1.5, now), **source != Source::Storage, c.window.len())
+            (
+                c.backoff.failures(),
+                !c.window.has_room(1.5, now),
+                **source != Source::Storage,
+                c.window.len(),
+                turn(**source),
+            )
         })
         .map(|(&source, _)| source)
     }

@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{backstop::Backstop, head::Head};
 use crate::{
-    Addr, Budget, Failure, Note, Outcome, Part, Proof, Source, Time, Traffic,
+    Addr, Budget, Failure, Note, Outcome, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
@@ -411,9 +411,8 @@ impl Load {
     /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a failure
     /// that shows little, since they may be waiting in vain too.
     fn has_hope(&self, is_told_to_wait: bool, lines: &Lines) -> bool {
-        // Nobody else wants our part, and storage is at work on others.
-        let awaits_turn =
-            is_told_to_wait && self.needs.part != Part::WHOLE && self.downloader.windows().next().is_none();
+        // Nobody else wants what we do, and storage is at work on others.
+        let awaits_turn = is_told_to_wait && self.downloader.windows().next().is_none();
         let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
             || self.head.is_capped(now)

@@ -8,6 +8,7 @@ mod gauge;
 mod head;
 mod load;
 mod manifest_fetcher;
+mod runs;
 mod self_test;
 
 use std::mem;
@@ -36,8 +37,8 @@ pub struct Member {
     pub is_sought: bool,
     /// A fleet planner may know it as its domain's planner.
     pub has_planned: bool,
-    /// Idle nodes of our domain may be reading storage for another. Every member knows, so that any planner will.
-    is_lending: bool,
+    /// Chunks that we have asked our planner to let us read for another domain.
+    errands: ChunkSet,
     /// Some plan has had us fetch from another domain.
     was_fed: bool,
     want: Want,
@@ -144,6 +145,19 @@ impl Member {
         } else {
             lines.note(Note::Reread { chunks: 1 });
         }
+    }
+
+    pub fn handle_errand(&mut self, chunk: ChunkId, lines: &mut Lines) {
+        if self.follower.planner().is_none() || self.spent.contains(chunk) {
+            return lines.act(Action::Lend(chunk, false));
+        }
+        self.errands.insert(chunk);
+        self.follower.news.errands.insert(chunk);
+    }
+
+    fn answer_errands(&mut self, chunks: &ChunkSet, may_read: bool, lines: &mut Lines) {
+        self.errands.common(chunks).iter().for_each(|chunk| lines.act(Action::Lend(chunk, may_read)));
+        self.errands.remove_all(chunks);
     }
 
     /// It stays spent, which is the safe side for promise 5. But the next read of it is not reported as a second one.
@@ -421,6 +435,7 @@ impl Member {
         if let Some(directory) = directory.filter(|_| self.is_active()) {
             self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
             if self.follower.poll_election(directory, lines) {
+                self.answer_errands(&self.errands.clone(), false, lines);
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
                     load.head.handle_new_planner();
                     (load.needs.have.clone(), load.head.outstanding())
@@ -502,9 +517,16 @@ impl Member {
             }
             (Command::Wait, _) => self.waits_until = lines.now + PENALTY,
             (Command::Census(_), _) => self.follower.news.answers += 1,
-            (Command::Lend(is_lending), _) => self.is_lending = is_lending,
+            (Command::Lend(granted, refused), _) => {
+                // The next planner must hear of these from now on, though their reads have yet to begin.
+                let granted = granted.common(&self.errands);
+                self.unread.add_all(&granted.without(&self.spent));
+                self.spent.add_all(&granted);
+                self.answer_errands(&granted, true, lines);
+                self.answer_errands(&refused, false, lines);
+            }
             (Command::Dismiss, _) => {
-                (self.is_lending, self.was_fed) = (false, false);
+                self.was_fed = false;
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
                 self.is_sought = self.is_enlisted;
@@ -671,6 +693,7 @@ impl Member {
             is_bystander: !self.is_sought,
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
+            chunk_bytes: load.map_or(0, |load| load.needs.mean_chunk_bytes() as u32),
             manifest_at: load.map(|_| lines.me),
             restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
             first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
@@ -680,7 +703,6 @@ impl Member {
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
             was_fed: self.follower.state().was_fed,
             lost_planner: self.follower.lost_planner(),
-            is_lending: self.is_lending && self.want == Want::Nothing,
             storage_failures: match self.want {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),

@@ -14,7 +14,7 @@ use crate::{
     Addr, Directory, Part, Proof, Source, Time, Want,
     health::Crawl,
     talk::{Command, ConnId, Exit, Follower, FollowerState, Level, Lines, Message, Role, Route},
-    timing::{BEAT, DEAD, IDLE_BEAT, STALL, STUCK},
+    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
 };
 
 #[derive(Default)]
@@ -42,17 +42,17 @@ pub struct DomainPlanner {
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     pub(super) grew: Time,
+    /// When a member last waited seconds for a chunk from outside. Calls that failed meanwhile may have been behind it.
+    crawled: Option<Time>,
     /// Since when we have accused a domain that feeds us.
     walled: Option<Time>,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
     /// A load is about to fail for want of a reader, so a slow lender is better than none.
     pub(super) needs_any_lender: bool,
-    /// No loader in the fleet can read storage, or none could.
+    /// The fleet needs more readers than its loaders, or once did.
     pub(super) is_recruited: bool,
     recruiting: Recruiting,
-    /// As the fleet planner last said. A recruit may join after that.
-    is_lending: bool,
     is_sought: bool,
     is_dismissed: bool,
 }
@@ -76,12 +76,14 @@ impl DomainPlanner {
             // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
             // these from us since it answered the last one.
             self.credit(report.lost.clone());
+            if !report.errands.is_empty() {
+                let granted = self.grant_errands(&report.errands, lines);
+                let refused = report.errands.without(&granted);
+                lines.send(conn, Message::Command(Command::Lend(granted, refused)));
+            }
         }
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
-            if self.is_lending {
-                self.roster.command(joined, Command::Lend(true), lines);
-            }
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
         self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
@@ -222,13 +224,9 @@ impl DomainPlanner {
                 self.needs_any_lender = true;
                 self.roster.tell_all(&Message::Command(command), lines)
             }
-            Command::Lend(is_lending) => {
-                self.is_lending = is_lending;
-                self.roster.tell_all(&Message::Command(command), lines)
-            }
             Command::GiveUp | Command::Wait => self.roster.tell_all(&Message::Command(command), lines),
             Command::Recruit => (self.is_recruited, self.roster.is_dirty) = (true, true),
-            Command::Plan(_) | Command::Covered { .. } => {}
+            Command::Plan(_) | Command::Covered { .. } | Command::Lend(..) => {}
         }
     }
 
@@ -362,6 +360,18 @@ impl DomainPlanner {
         }
     }
 
+    /// A read for another domain is this domain's one read of that chunk, so it comes out of the same account.
+    fn grant_errands(&mut self, asked: &ChunkSet, lines: &Lines) -> ChunkSet {
+        let is_known = self.roster.is_whole(lines);
+        let grants = &mut self.roster.grants;
+        let mut free =
+            if is_known { asked.without(&grants.account.read(asked)) } else { ChunkSet::default() };
+        free.remove_all(&grants.granted());
+        free.remove_all(&grants.forgone());
+        grants.account.handle_used(&free);
+        free
+    }
+
     /// The fleet planner hears only of chunks that it granted us, and of our having a whole part.
     fn settle_with_fleet(&mut self) {
         let held = &self.roster.held;
@@ -421,6 +431,8 @@ impl DomainPlanner {
             let is_from_outside = |it: &Crawl| it.is_lent || it.through == entry.addr || !is_mate(it.through);
             entry.stats.crawl.filter(is_from_outside).is_some_and(is_slow)
         });
+        self.crawled = is_crawling.then_some(lines.now).or(self.crawled);
+        let cut_off = cut_off.filter(|_| self.crawled.is_none_or(|at| at + PENALTY < lines.now));
         if self.layout.plans.is_empty() || is_crawling {
             self.grew = lines.now;
         } else if let Some(proof) =

@@ -1,7 +1,11 @@
 //! The fleet planner orders domains into a ring, and shares one read of storage among them. It
 //! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
 
-use std::{cmp::Reverse, collections::BTreeMap, mem};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
@@ -10,16 +14,16 @@ use super::{
         handover::Handover,
         hedges::{Hedges, Taker},
         inquiry::{Hope, Inquiry, Missing},
-        lending::Lending,
         permits,
         recruiting::{Need, Recruiting},
+        share::Share,
         turns::Turns,
     },
     roster::{Roster, entry::Entry},
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Demand, Node, Note, Part, Source, Time, Want,
+    Addr, Budget, Node, Note, Part, Source, Time, Want,
     health::Health,
     lot, ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route, Way},
@@ -34,17 +38,13 @@ const MAX_STANDBYS: usize = 4;
 const TURN: Time = ms(20_000);
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
-/// See [`Demand::is_brief`]. An adapter of 160 MB has 40.
-const BRIEF_CHUNKS: u32 = 64;
 
 #[derive(Default)]
 pub struct FleetPlanner {
     pub roster: Roster,
-    /// By the last plan or tick.
-    pub demand: Option<Demand>,
+    pub share: Share,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
-    lending: Lending,
     /// Those who were last dealt out to read chunks.
     dealt: Vec<Addr>,
     turns: Turns,
@@ -65,8 +65,15 @@ pub struct FleetPlanner {
 }
 
 impl FleetPlanner {
-    pub fn new(stealing: bool, now: Time) -> Self {
-        Self { roster: Roster::new(Level::Fleet), stealing, born: now, last_wanted: now, ..Self::default() }
+    pub fn new(stealing: bool, budget: Budget, now: Time) -> Self {
+        Self {
+            roster: Roster::new(Level::Fleet),
+            share: Share::new(budget),
+            stealing,
+            born: now,
+            last_wanted: now,
+            ..Self::default()
+        }
     }
 
     /// Someone wants the version, whether or not we hear of it.
@@ -83,7 +90,6 @@ impl FleetPlanner {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
             self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
-            self.lending.handle_joined(joined, &self.roster);
             if self.has_recruited {
                 self.roster.command(joined, Command::Recruit, lines);
             }
@@ -94,7 +100,7 @@ impl FleetPlanner {
     }
 
     /// Returns false once there is nothing left to plan.
-    pub fn poll(&mut self, is_tick: bool, budget: Budget, seats: &[Addr], lines: &mut Lines) -> bool {
+    pub fn poll(&mut self, is_tick: bool, seats: &[Addr], lines: &mut Lines) -> bool {
         if is_tick {
             self.roster.tick(lines);
         }
@@ -121,23 +127,29 @@ impl FleetPlanner {
                 && self.roster.present().any(is_unfed)
                 && self.roster.take_dirty()
             {
-                self.reroute(budget, lines);
+                self.reroute(lines);
             }
             return true;
         }
         if is_tick || self.roster.is_dirty {
             self.roster.refuse_stranded(lines);
         }
+        if self.roster.is_dirty && !self.share.has_asked() {
+            self.share.ask(&self.roster, &self.routes, lines);
+        }
+        if self.share.is_awaited(lines) {
+            return true;
+        }
+        self.roster.is_dirty |= self.share.settle();
         let is_dirty = self.roster.take_dirty();
         let has_moved_on = (is_dirty || (is_tick && !self.roster.is_dirty)) && self.review_slices(lines);
         if is_dirty || has_moved_on || (is_tick && self.handover.poll(&self.roster)) {
-            self.reroute(budget, lines);
+            self.reroute(lines);
         }
         if is_dirty || is_tick {
-            self.roster.spread_manifest(self.manifest_source(budget), lines);
+            self.roster.spread_manifest(self.manifest_source(lines), lines);
             self.refill_pool();
-            self.demand = self.is_reading().then(|| self.count_demand());
-            self.take_turns(budget, lines.now);
+            self.take_turns(lines);
             self.inquire(lines);
         }
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
@@ -146,13 +158,15 @@ impl FleetPlanner {
         if !was_hasty && !self.roster.is_anyone_spared && !self.misses_a_domain(lines) {
             self.grant(lines);
         }
+        if is_tick || is_dirty {
+            self.share.ask(&self.roster, &self.routes, lines);
+        }
         if is_tick {
             self.withdraw_needless(lines);
         }
         if is_tick && self.stealing && !self.hedges.is_idle() && !self.roster.is_overloaded() {
             self.hedge(lines);
         }
-        self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
     }
 
@@ -174,7 +188,12 @@ impl FleetPlanner {
     fn call_roll(&mut self, seats: &[Addr], lines: &mut Lines) {
         let domains = || self.roster.present().map(|entry| &entry.state);
         let need = match () {
-            _ if self.can_anyone_read() || domains().all(|it| it.want == Want::Nothing) => Need::Nobody,
+            _ if domains().all(|it| it.want == Want::Nothing) => Need::Nobody,
+            // Most domains have at least two idle agents, if they have any.
+            _ if self.can_anyone_read() => match self.share.lacking_readers(lines.now) {
+                0 => Need::Nobody,
+                readers => Need::Speed(readers.div_ceil(2).into()),
+            },
             _ if domains().any(|it| it.blame.by_any) => Need::Everyone,
             _ => Need::Access(FIRST_RECRUITS),
         };
@@ -204,8 +223,7 @@ impl FleetPlanner {
         let is_complete = self.is_complete(lines);
         let mut known = self.roster.trapped();
         known.add_all(&self.roster.grants.forgone());
-        let trapped =
-            if is_complete { known.clone() } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
+        let trapped = if is_complete { known } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
         let under_census =
             if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
         let Roster { entries, grants, .. } = &mut self.roster;
@@ -213,14 +231,10 @@ impl FleetPlanner {
             let entry = entries
                 .get(&addr)
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
-            let is_lent_away = !is_complete && self.lending.is_inherited(entry);
-            let mut barred = if is_lent_away { trapped.clone() } else { entry.declined.common(&trapped) };
+            let mut barred = entry.declined.common(&trapped);
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
-            if entry.state.is_lending {
-                barred.add_all(&self.lending.borrowed().common(&known));
-            }
             Some(barred)
         };
         for (domain, command) in grants.poll_commands(barred, self.stealing, lines.now) {
@@ -251,10 +265,9 @@ impl FleetPlanner {
         let count = self.roster.chunk_count().unwrap_or(0);
         let Roster { entries, grants, held, .. } = &mut self.roster;
         let readers = self.routes.iter().filter(|(_, route)| route.permit.heads > 0);
-        // The late read may be one that a lending domain is making.
         let takers: Vec<_> = readers
             .filter_map(|(addr, _)| entries.get(addr))
-            .filter(|it| it.is_able() && !it.state.is_lending && it.state.storage_failures == 0)
+            .filter(|it| it.is_able() && it.state.storage_failures == 0)
             .filter_map(|it| Some(Taker { addr: it.addr, pace: it.pace?, declined: &it.declined }))
             .collect();
         for (domain, chunks) in self.hedges.poll(&takers, (count, held), grants, lines.now) {
@@ -269,7 +282,7 @@ impl FleetPlanner {
     }
 
     /// Where fetchers get a manifest that no node has, and how many may go there at once.
-    fn manifest_source(&self, budget: Budget) -> (Source, usize) {
+    fn manifest_source(&self, lines: &Lines) -> (Source, usize) {
         // A whole domain may be cut off from storage, so the next turn goes to another.
         let domains = self.roster.present().map(|entry| &entry.state);
         let lenders = domains.flat_map(|domain| {
@@ -278,13 +291,17 @@ impl FleetPlanner {
         });
         match lenders.min_by_key(|&(_, rank)| rank) {
             Some((lender, _)) if !self.can_anyone_read() => (Source::Lender(lender), 1),
-            _ => (Source::Storage, budget.readers.div_ceil(2) as usize),
+            _ => (
+                Source::Storage,
+                self.share.whole.readers.div_ceil(if lines.has_many_versions { 16 } else { 2 }) as usize,
+            ),
         }
     }
 
-    fn take_turns(&mut self, budget: Budget, now: Time) {
+    fn take_turns(&mut self, lines: &Lines) {
+        let now = lines.now;
         let domains = || self.roster.present().map(|entry| &entry.state);
-        let named = match self.manifest_source(budget).0 {
+        let named = match self.manifest_source(lines).0 {
             Source::Lender(_) if self.is_reading() => self.dealt.clone(),
             Source::Lender(lender) if domains().any(|it| it.want == Want::Manifest) => vec![lender],
             _ => Vec::new(),
@@ -303,15 +320,16 @@ impl FleetPlanner {
     fn inquire(&mut self, lines: &mut Lines) {
         let blames = || self.roster.present().map(|entry| entry.state.blame);
         let is_reading = blames().any(|blame| blame.is_reading);
+        let awaits_share = self.share.budget.readers == 0 && self.is_reading();
         // A part may have no head, or no lender, until the others have been read.
         let is_taking_turns =
             self.has_parts() && self.can_anyone_read() && !self.roster.grants.granted().is_empty();
-        let must_wait = is_taking_turns || (is_reading && blames().any(|blame| blame.by_any));
+        let must_wait = is_taking_turns || awaits_share || (is_reading && blames().any(|blame| blame.by_any));
         if must_wait && self.reassured + IDLE_BEAT <= lines.now {
             self.reassured = lines.now;
             self.roster.tell_all(&Message::Command(Command::Wait), lines);
         }
-        if is_reading {
+        if is_reading || awaits_share {
             self.inquiry.put_off();
         }
         self.inquiry.note_held(&self.roster.held);
@@ -368,22 +386,14 @@ impl FleetPlanner {
         blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }
 
-    fn count_demand(&self) -> Demand {
-        let loading = || self.roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
-        let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
-        let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
-        // Each change of share costs a new plan, so the last chunks do not count down one by one.
-        let left = self.roster.lacking().next_power_of_two();
-        Demand { loaders, readers: readers.min(left), is_brief: left <= BRIEF_CHUNKS }
-    }
-
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
         pool.remove_all(&self.roster.grants.granted());
         self.roster.grants.pool = self.roster.wanted.select(pool);
     }
 
-    fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
+    fn reroute(&mut self, lines: &mut Lines) {
+        let budget = self.share.budget;
         // A ring in which every loader has a place.
         let shared = if self.has_parts() { Part::union([]) } else { Part::WHOLE };
         let ring = Ring::new(self.roster.in_need(), &shared);
@@ -392,7 +402,10 @@ impl FleetPlanner {
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
         let can_anyone_read = self.can_anyone_read();
+        // What a lender of another site reads would cross that site's link twice.
+        let sites = BTreeSet::from_iter(loaders.iter().map(|it| &it.state.site));
         let may_lend = |entry: &&Entry| match can_anyone_read {
+            true if self.has_recruited => entry.health == Health::Good && sites.contains(&entry.state.site),
             true => entry.health == Health::Good && entry.is_loading() && self.roster.is_in_need(entry),
             false => entry.health < Health::Quarantined,
         };
@@ -402,13 +415,9 @@ impl FleetPlanner {
                 loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
             (entry.state.blame.by_any, !entry.is_loading(), Reverse(nearest))
         });
-        // Lenders in other domains cost uplink, so they only make up half of the budget.
-        let near: usize =
-            lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.state.lenders.len()).sum();
         // Heads whose reads all fail take nothing from it.
-        let (taken, least) = if can_anyone_read { (heads, 0) } else { (0, 1) };
-        let room = (budget.readers - taken) as usize;
-        let count = near.max((budget.readers / 2).saturating_sub(taken) as usize).min(room).max(least);
+        let count =
+            if can_anyone_read { budget.readers - heads } else { budget.readers.div_ceil(2) } as usize;
         let mut lenders: Vec<_> = lending.iter().flat_map(|entry| &entry.state.lenders).copied().collect();
         // Recruits come one by one, and one that was replaced would still be reading.
         lenders.sort_by_cached_key(|lender| (self.turns.rank(*lender), !self.dealt.contains(lender)));
@@ -419,12 +428,11 @@ impl FleetPlanner {
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.
         let dealt = permits::deal(
-            &Permit { heads: heads.max(1), turn: self.turn, lenders, bytes_per_second },
+            &Permit { heads: heads.max(1).min(budget.readers), turn: self.turn, lenders, bytes_per_second },
             loaders,
             &self.roster,
         );
         let mut permits = self.handover.settle(dealt, budget.readers, &self.roster);
-        self.lending.withhold(&mut permits, !can_anyone_read, &self.roster, lines);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);
@@ -466,7 +474,7 @@ mod tests {
     fn is_anything_missing(trapped: ChunkSet) -> bool {
         let follower = Addr::from(([10, 0, 0, 1], 1));
         let (mut planner, mut lines) =
-            (FleetPlanner::new(true, Time::ZERO), Lines::new(follower, Time::ZERO));
+            (FleetPlanner::new(true, Budget::default(), Time::ZERO), Lines::new(follower, Time::ZERO));
         let blame = Blame { by_any: true, by_all: true, ..Blame::default() };
         let state =
             FollowerState { want: Want::Chunks, chunk_count: Some(10), blame, trapped, ..Default::default() };

@@ -143,6 +143,7 @@ impl DomainPlanner {
             site: directory.site.clone(),
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
+            chunk_bytes: members().map(|state| state.chunk_bytes).max().unwrap_or(0),
             manifest_at: members().find_map(|state| state.manifest_at),
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
@@ -168,7 +169,6 @@ impl DomainPlanner {
             lost_planner: None,
             was_fed: self.follower.state().was_fed,
             fed_by: self.follower.state().fed_by,
-            is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),
             blame: self.blame(),
             accused,
@@ -181,6 +181,7 @@ impl DomainPlanner {
                 .count() as u32,
             trapped: self.roster.trapped(),
             forgone: self.roster.grants.forgone(),
+            may_grant: self.roster.roll_call.is_complete(),
             is_incomplete: !self.roster.is_whole(lines),
         }
     }

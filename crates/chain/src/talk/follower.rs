@@ -209,6 +209,7 @@ impl Follower {
             || news.answers > 0
             || !news.returned.is_empty()
             || !news.late.is_empty()
+            || !news.errands.is_empty()
             || !news.gained.is_disjoint(&self.late)
             || !news.unread.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();

@@ -118,9 +118,10 @@ impl Message {
     pub fn claims(&self) -> (Vec<&ChunkSet>, Option<u32>) {
         let (mut sets, state) = match self {
             Self::Join { state, have, permit, spent, .. } => (vec![have, permit, spent], Some(&**state)),
-            Self::Report(it) => {
-                (vec![&it.gained, &it.lost, &it.returned, &it.spent, &it.unread, &it.late], it.state.as_ref())
-            }
+            Self::Report(it) => (
+                vec![&it.gained, &it.lost, &it.returned, &it.spent, &it.unread, &it.late, &it.errands],
+                it.state.as_ref(),
+            ),
             Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
             Self::Subscribe { have: chunks, .. }
             | Self::Offer(Offer { chunks, .. })
@@ -130,6 +131,7 @@ impl Message {
                 | Command::Withdraw(chunks)
                 | Command::Covered { chunks, .. },
             ) => (vec![chunks], None),
+            Self::Command(Command::Lend(granted, refused)) => (vec![granted, refused], None),
             Self::Command(Command::Census(chunks)) => (vec![&**chunks], None),
             _ => (Vec::new(), None),
         };
@@ -205,6 +207,8 @@ pub struct FollowerState {
     /// When it began to load. `None` for one that only holds.
     pub since: Option<u64>,
     pub chunk_count: Option<u32>,
+    /// The mean, once the count is known.
+    pub chunk_bytes: u32,
     pub manifest_at: Option<Addr>,
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
@@ -232,8 +236,6 @@ pub struct FollowerState {
     /// Some domain was, though only the last planner knew which.
     #[serde(skip)]
     pub was_fed: bool,
-    /// It has been told that it may be reading storage for another domain, and is still idle.
-    pub is_lending: bool,
     /// Failed storage reads since the last good one.
     pub storage_failures: u32,
     pub blame: Blame,
@@ -250,6 +252,8 @@ pub struct FollowerState {
     pub forgone: ChunkSet,
     /// The domain has yet to hear from all its members, and so may hold anything.
     pub is_incomplete: bool,
+    /// A domain's first roll call is complete.
+    pub may_grant: bool,
 }
 
 /// Of a follower's nodes that want the version, whether their storage has refused it or served it wrong.
@@ -280,6 +284,8 @@ pub struct Report {
     pub unread: ChunkSet,
     /// Granted chunks whose reads have begun, and are late.
     pub late: ChunkSet,
+    /// Chunks that an idle member would read for another domain.
+    pub errands: ChunkSet,
     /// What a whole chunk from storage has lately taken it. Every report says so, and it is no news by itself.
     pub pace_ms: Option<u32>,
     /// It has now answered this many more censuses.
@@ -341,8 +347,8 @@ pub enum Command {
     /// These may be lost. Report at once any that you hold.
     /// Every follower gets the same, so they share one copy.
     Census(Arc<ChunkSet>),
-    /// Your lenders are wanted by another domain, which gets them once you have said so yourself. Or no longer.
-    Lend(bool),
+    /// Answers [`Report::errands`]: you may read the first of these for another domain, and not the second.
+    Lend(ChunkSet, ChunkSet),
     /// Nobody wants this version any more.
     Dismiss,
 
@@ -362,7 +368,7 @@ pub enum Command {
     GiveUp,
     /// Some node is in the middle of a slow read. Do not fail your load by the clock.
     Wait,
-    /// No loader can read storage. Summon idle members, so that they can lend.
+    /// The loaders cannot read storage, or not fast enough. Summon idle members, so that they can lend.
     Recruit,
 }
 

@@ -101,10 +101,15 @@ impl Needs {
     }
 
     pub fn fetch(&mut self, chunk: ChunkId, source: Source, window: &mut Window, lines: &mut Lines) -> u32 {
+        lines.act(Action::Fetch(source, chunk));
+        self.begin(chunk, window, lines.now)
+    }
+
+    /// Returns its length.
+    pub fn begin(&mut self, chunk: ChunkId, window: &mut Window, now: Time) -> u32 {
         assert!(self.wanted.remove(chunk), "a chunk is fetched from one source at a time");
         let len = self.manifest.chunk(chunk).len;
-        window.start(chunk, len, lines.now);
-        lines.act(Action::Fetch(source, chunk));
+        window.start(chunk, len, now);
         len
     }
 }

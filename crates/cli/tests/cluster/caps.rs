@@ -57,6 +57,17 @@ fn the_cap_on_storage_holds_for_first_chunks() -> Result<()> {
         let shape = Shape { files: 1, chunk_bytes: 1 << 20, ..Shape::of(bytes) };
         cluster.load(0, &cluster.publish(name, shape)?)?.served()?;
     }
+    assert!(since.elapsed().as_secs() >= 59, "beyond the cap");
+    Ok(())
+}
+
+#[test]
+fn the_cap_on_storage_holds_for_each_readers_first_chunk() -> Result<()> {
+    let agent_args = vec!["--max-storage-rate=1000".into()];
+    let cluster = start_joined(Spec { agent_args, ..Spec::new(BINARY, &[1]) })?;
+    let shape = Shape { files: 1, chunk_bytes: 1 << 20, ..Shape::of(60_000) };
+    let (model, since) = (cluster.publish("m", shape)?, Instant::now());
+    cluster.load(0, &model)?.served()?;
     known_bug("P7d", "beyond the cap", || assert!(since.elapsed().as_secs() >= 59, "beyond the cap"));
     Ok(())
 }
@@ -99,7 +110,7 @@ fn planners_that_work_side_by_side_share_the_cap_on_storage() -> Result<()> {
     let _cuts = cluster.all().map(|node| cluster.strike(Fault::Cut, &[node])).collect::<Result<Vec<_>>>()?;
     let since = Instant::now();
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
-    known_bug("P7f", "beyond the cap", || assert!(since.elapsed().as_secs() >= 70, "beyond the cap"));
+    assert!(since.elapsed().as_secs() >= 70, "beyond the cap");
     Ok(())
 }
 
@@ -119,7 +130,7 @@ fn many_versions_share_the_budget_of_readers() -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
     let readers = || cluster.all().filter(|&node| cluster.received_bytes(node) > 100_000).count();
     _ = wait_until("too many read", || readers() > 2);
-    known_bug("P7e", "read at once", || assert!(readers() <= 2, "{} read at once", readers()));
+    assert!((1..=2).contains(&readers()), "{} read at once", readers());
     Ok(())
 }
 

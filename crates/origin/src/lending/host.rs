@@ -1,5 +1,7 @@
 //! All that a lender needs of its agent's state machines.
 
+use std::net::SocketAddr;
+
 use chainload_chain::{Event, Failure};
 use chainload_model::{ChunkId, Digest, ModelRef};
 
@@ -12,6 +14,9 @@ pub trait Host: Clone + Send + Sync + 'static {
 
     /// Whether to refuse an inquiry without asking storage. With no chunk, it is for the manifest.
     fn refuses(&self, model: &ModelRef, chunk: Option<ChunkId>) -> bool;
+
+    /// Whether our domain may read the chunk `by` that agent's request. Its storage has not failed it.
+    fn may_lend(&self, version: Digest, chunk: ChunkId, by: SocketAddr) -> impl Future<Output = bool> + Send;
 
     fn is_loading(&self, version: Digest) -> bool;
 

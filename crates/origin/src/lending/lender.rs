@@ -214,7 +214,8 @@ async fn lend(
         // At the borrower's own address it is usually held by its own errands, which are worth a longer wait.
         let own = timeout(Node::PROOF, allowance.take(size)).await.map_err(|_| None)?;
         let room = (own, timeout(PATIENCE, lender.bytes.acquire_many(size)).await.map_err(|_| None)?);
-        if !is_patient && host.is_loading(model.digest) {
+        let may_lend = || timeout(PATIENCE, host.may_lend(model.digest, id, by));
+        if !is_patient && (may_lend().await != Ok(true) || host.is_loading(model.digest)) {
             return Err(None);
         }
         host.tell(model.digest, Event::Lent(id));

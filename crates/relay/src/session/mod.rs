@@ -10,16 +10,16 @@ mod turns;
 mod waiters;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, VecDeque, hash_map::Entry},
     net::{IpAddr, SocketAddr},
+    ops::Range,
     sync::{Arc, Weak},
     time::{Duration, Instant, SystemTime},
 };
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Reason, Source,
-    Status, Want,
+    Action, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Reason, Source, Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_origin::{
@@ -29,8 +29,12 @@ use chainload_origin::{
 };
 use chainload_registry::View;
 use chainload_traffic::{Count, NodeTraffic, Supplier};
-use chainload_transport::{Transport, debts::Stopwatch};
-use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
+use chainload_transport::{Job, Transport, debts::Stopwatch};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::AbortHandle,
+    time::MissedTickBehavior,
+};
 
 use crate::{
     context::Context,
@@ -93,11 +97,11 @@ struct Session {
     inquiries: tokio::task::JoinSet<()>,
     /// What others were last asked for, since a load failed.
     question: Option<ChunkId>,
+    /// Reads for other domains, which wait for our planner's grant.
+    errands: HashMap<ChunkId, oneshot::Sender<bool>>,
     lines: Lines,
     /// The index has been told that we are involved.
     is_listed: bool,
-    /// The node no longer takes the whole of the storage budget for its own.
-    has_share: bool,
     /// Who called first. It pays for the session while nobody here wants the version.
     caller: Option<IpAddr>,
     pipes: HashMap<SocketAddr, Box<dyn Transport>>,
@@ -153,8 +157,8 @@ impl Session {
             name_calls: VecDeque::new(),
             inquiries: Default::default(),
             question: None,
+            errands: HashMap::new(),
             is_listed: false,
-            has_share: false,
             caller: None,
             pipes: HashMap::new(),
             metered: HashMap::new(),
@@ -186,9 +190,6 @@ impl Session {
                 _ = ticker.tick() => {
                     is_tick = payer.is_none_or(|payer| self.context.upkeep.allows_tick(payer, ticked));
                     let ticks = self.context.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
-                    if ticks > 1 && !self.has_share {
-                        self.start_with_few_readers();
-                    }
                     if ticks > 1 && !self.status.loading {
                         ticker.reset_after(Node::TICK * ticks);
                     }
@@ -253,17 +254,7 @@ impl Session {
         self.caller.filter(|_| !self.status.loading)
     }
 
-    /// The index shares out the readers only once a version has loaders. A crowded agent takes up to a second over that,
-    /// in which each version would use them all, and its surplus readers would then hold up their successors.
-    fn start_with_few_readers(&mut self) {
-        let whole = self.context.config.budget();
-        let (readers, bytes_per_second) =
-            (whole.readers.div_ceil(8), whole.bytes_per_second.map(|it| it.div_ceil(8)));
-        self.tell(Event::Budget(Budget { readers, bytes_per_second }));
-    }
-
     fn tell(&mut self, event: Event) {
-        self.has_share |= matches!(event, Event::Budget(_));
         self.node.handle(self.began.elapsed(), event);
     }
 
@@ -340,6 +331,19 @@ impl Session {
             }
             Input::Restored(chunk) => return self.handle_restored(chunk),
             Input::Refetch(source, chunk) => return self.fetch(source, chunk),
+            // A mate has its grant already.
+            Input::Errand(_, by, reply) if self.directory.members.contains(&by) => {
+                _ = reply.send(true);
+                return;
+            }
+            Input::Errand(chunk, _, reply) => {
+                self.errands.retain(|_, it| !it.is_closed());
+                if let Entry::Vacant(place) = self.errands.entry(chunk) {
+                    place.insert(reply);
+                    self.tell(Event::Errand(chunk));
+                }
+                return;
+            }
             Input::Fail(error) => self.waiters.fail(&error),
             Input::Queued(part) => self.queued.push(part),
             Input::Restock => {}
@@ -462,6 +466,7 @@ impl Session {
             Action::Close(conn) => self.lines.close(conn),
             Action::Request(request) => _ = context.index.send(Input::Request(version, request)),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
+            Action::Read(run) => self.fetch_all(Source::Storage, run),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
             Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
             Action::AbortRead(_, chunk) => self.origin.iter().for_each(|origin| origin.abort_read(chunk)),
@@ -493,6 +498,7 @@ impl Session {
                     });
                 });
             }
+            Action::Lend(chunk, may_read) => _ = self.errands.remove(&chunk).map(|it| it.send(may_read)),
             Action::TellName(lender) => {
                 let Some(model) = self.model.clone() else { return };
                 let call = tokio::spawn(borrower::tell_name(lender, model, context.storage.clone()));
@@ -531,8 +537,21 @@ impl Session {
     }
 
     fn fetch(&mut self, source: Source, id: ChunkId) {
+        self.fetch_all(source, id..id + 1)
+    }
+
+    fn fetch_all(&mut self, source: Source, ids: Range<ChunkId>) {
+        let mut reads = Vec::new();
+        ids.for_each(|id| self.begin_fetch(source, id, &mut reads));
+        if let Some(origin) = self.origin.as_mut().filter(|_| !reads.is_empty()) {
+            origin.read_together(source, reads);
+        }
+    }
+
+    /// One from storage is only added to the `reads`.
+    fn begin_fetch(&mut self, source: Source, id: ChunkId, reads: &mut Vec<(String, Job)>) {
         let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
-        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), &mut self.origin) else {
+        let (Some(fill), Some(_)) = (self.waiters.fill_of(id), &self.origin) else {
             return answer(Outcome::Failed);
         };
         let must_wait = !matches!(source, Source::Peer(_))
@@ -567,7 +586,7 @@ impl Session {
             pipe.fetch(job, self.node.is_contested(peer));
         } else {
             let file = fill.manifest().files()[chunk.file].path.clone();
-            origin.read(source, file, job);
+            reads.push((file, job));
         }
     }
 

@@ -7,6 +7,7 @@ mod forwarding;
 mod late_calls;
 mod lenders;
 mod lookups;
+mod runs;
 mod scribbles;
 mod stalls;
 mod streams;

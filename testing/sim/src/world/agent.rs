@@ -101,6 +101,8 @@ pub struct Transfer {
     pub streams: FxHashMap<SourceKey, u64>,
     /// From other hosts, from its own storage, and the inquiries.
     pub manifest_streams: [Vec<u64>; 3],
+    /// The stream of each read for another rack that waits for a grant.
+    pub errands: FxHashMap<ChunkId, u64>,
     /// On their way from the index.
     pub answers: Vec<Event>,
 }
@@ -272,6 +274,7 @@ impl World<'_> {
                 answers,
                 part,
                 is_listed: false,
+                errands: FxHashMap::default(),
                 manifest_streams: Default::default(),
             });
             let traffic = self.traffic(host, model);
@@ -360,10 +363,12 @@ impl World<'_> {
                 Action::Send(id, message) => self.send(host, model, id, message),
                 Action::Close(id) => self.hang_up(host, model, id),
                 Action::Request(request) => self.ask_index(host, model, request),
-                Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
+                Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk..chunk + 1),
+                Action::Read(run) => self.fetch(host, model, Source::Storage, run),
                 Action::AbortRead(source, chunk) => self.abort_read(host, model, source, chunk),
                 Action::Abort(source) => self.abort(host, model, source),
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
+                Action::Lend(chunk, may_read) => self.answer_errand(host, model, chunk, may_read),
                 // Every host knows a model by the same name.
                 Action::TellName(_) => {}
                 Action::Inquire { peer, chunk, .. } => self.inquire(host, model, Source::Lender(peer), chunk),

@@ -96,6 +96,8 @@ pub enum Task {
     /// The reader or the cache has done something.
     Restock(ModelId),
     Admit(ModelId),
+    /// A lender hears that the borrower of this stream wants the chunk.
+    Errand(u64, u32),
     Answers(ModelId),
     Cache,
     View,
@@ -291,6 +293,7 @@ impl<'a> World<'a> {
             Task::Connection { number, side } => self.poll_connection(number, side),
             Task::Dialled { .. } => self.hear_kernel(host, task),
             Task::FirstByte(number, chunk) => self.answer_read(number, chunk),
+            Task::Errand(number, chunk) => self.hear_errand(host, number, chunk),
             Task::Stream(number) => self.poll_stream(number),
             Task::LendingFailed(model, chunk) if self.hosts[host].is_running => {
                 let failure = match chunk {

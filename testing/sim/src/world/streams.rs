@@ -1,11 +1,14 @@
 //! Chunks and manifests on their way. Fetches from one source are served in the order asked, unless it is a bucket.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use chainload_chain::{Event, Failure, Node, Outcome, Source};
 use chainload_model::ChunkId;
 
-use super::{Due, Task, World, addr_of, agent::key_of};
+use super::{Due, Task, World, addr_of, agent::key_of, host_of};
 use crate::{
     Fault, HostId, ModelId, Time, ms,
     network::{Passage, Payload},
@@ -30,6 +33,9 @@ pub struct Stream {
     source: Source,
     /// Reads that a bucket has yet to begin answering.
     unanswered: BTreeSet<ChunkId>,
+    /// Reads that a lender of another rack may not make yet, and those that it may not make at all.
+    ungranted: BTreeSet<ChunkId>,
+    refused: BTreeSet<ChunkId>,
     waiting: VecDeque<Cargo>,
     flying: VecDeque<Flight>,
     stalled_since: Option<Time>,
@@ -75,20 +81,75 @@ impl Flight {
 }
 
 impl<'a> World<'a> {
-    pub(super) fn fetch(&mut self, host: HostId, model: ModelId, source: Source, chunk: ChunkId) {
-        self.check_fetch(host, model, chunk);
-        let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(host, source));
-        self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
+    /// With one request.
+    pub(super) fn fetch(&mut self, host: HostId, model: ModelId, source: Source, run: Range<ChunkId>) {
         let known = self.transfer(host, model).streams.get(&key_of(source)).copied();
         let number = known.unwrap_or_else(|| self.add_stream(host, model, source));
         self.transfer(host, model).streams.insert(key_of(source), number);
-        self.stream(number).unanswered.insert(chunk);
-        match self.scenario.fleet.bucket.filter(|_| !matches!(source, Source::Peer(_))) {
-            Some(bucket) => {
-                let wait = bucket.draw_wait(&mut self.rng);
-                self.agenda.after(wait, Due::Agent(host, Task::FirstByte(number, chunk)));
+        let is_read = !matches!(source, Source::Peer(_));
+        self.report.requests += u64::from(is_read);
+        let wait = self.scenario.fleet.bucket.filter(|_| is_read).map(|it| it.draw_wait(&mut self.rng));
+        for chunk in run {
+            self.check_fetch(host, model, chunk);
+            let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(host, source));
+            self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
+            self.stream(number).unanswered.insert(chunk);
+            if let Some(lender) = self.streams[&number].from.filter(|_| self.needs_grant(number)) {
+                self.stream(number).ungranted.insert(chunk);
+                self.agenda.after(
+                    self.network.latency(host, lender),
+                    Due::Agent(lender, Task::Errand(number, chunk)),
+                );
             }
-            None => self.answer_read(number, chunk),
+            match wait {
+                Some(wait) => {
+                    self.agenda.after(wait, Due::Agent(host, Task::FirstByte(number, chunk)));
+                }
+                None => self.answer_read(number, chunk),
+            }
+        }
+    }
+
+    /// A borrower says whether its own storage is failing it.
+    fn needs_grant(&self, number: u64) -> bool {
+        let Stream { to, model, source: Source::Lender(lender), .. } = self.streams[&number] else {
+            return false;
+        };
+        let is_failing =
+            |it| matches!(it, Fault::NoStorage | Fault::StorageErrors(_) | Fault::ChunkErrors(_));
+        let is_mate =
+            self.hosts[host_of(lender)].view.as_ref().is_some_and(|it| it.members.contains(&addr_of(to)));
+        !is_mate && self.hosts[to].copies[model].failures_seen.is_empty() && !self.has_fault(to, is_failing)
+    }
+
+    pub(super) fn hear_errand(&mut self, lender: HostId, number: u64, chunk: ChunkId) {
+        let Some(stream) = self.streams.get(&number).filter(|it| it.ungranted.contains(&chunk)) else {
+            return;
+        };
+        let model = stream.model;
+        if !self.hosts[lender].is_running || !self.network.connects(stream.to, lender) {
+            return self.settle_errand(number, chunk, false);
+        }
+        if let Some(earlier) =
+            self.wake(lender, model).errands.insert(chunk, number).filter(|&it| it != number)
+        {
+            self.settle_errand(earlier, chunk, false);
+        }
+        self.tell(lender, model, Event::Errand(chunk));
+    }
+
+    pub(super) fn answer_errand(&mut self, lender: HostId, model: ModelId, chunk: ChunkId, may_read: bool) {
+        if let Some(number) = self.transfer(lender, model).errands.remove(&chunk) {
+            self.settle_errand(number, chunk, may_read);
+        }
+    }
+
+    fn settle_errand(&mut self, number: u64, chunk: ChunkId, may_read: bool) {
+        if let Some(stream) = self.streams.get_mut(&number)
+            && stream.ungranted.remove(&chunk)
+        {
+            stream.refused.extend((!may_read).then_some(chunk));
+            self.launch(number);
         }
     }
 
@@ -249,6 +310,8 @@ impl<'a> World<'a> {
             reads_storage,
             source,
             unanswered: BTreeSet::new(),
+            ungranted: BTreeSet::new(),
+            refused: BTreeSet::new(),
             waiting: VecDeque::new(),
             flying: VecDeque::new(),
             stalled_since: None,
@@ -310,7 +373,12 @@ impl<'a> World<'a> {
                     || stream.flying.back().is_some_and(is_far_off)
             };
             let is_awake = stream.from.is_none_or(|from| self.hosts[from].pauses == 0);
-            if stream.waiting.is_empty() || is_full() || !is_awake || !self.is_path_open(stream) {
+            let is_granted = |it: &Cargo| !matches!(it, Cargo::Chunk(it) if stream.ungranted.contains(it));
+            if !stream.waiting.front().is_some_and(is_granted)
+                || is_full()
+                || !is_awake
+                || !self.is_path_open(stream)
+            {
                 break;
             }
             let life = stream.from.map_or(0, |from| self.hosts[from].life);
@@ -351,7 +419,10 @@ impl<'a> World<'a> {
     }
 
     fn serve(&mut self, number: u64, cargo: Cargo) -> Flight {
-        let Stream { to, model, from, reads_storage, is_inquiry, .. } = self.streams[&number];
+        let stream = self.stream(number);
+        let is_barred =
+            matches!(cargo, Cargo::Chunk(it) if stream.ungranted.remove(&it) | stream.refused.remove(&it));
+        let Stream { to, model, from, reads_storage, is_inquiry, .. } = *stream;
         let (fleet, now, manifest) = (&self.scenario.fleet, self.agenda.now, &self.manifests[model]);
         let (bytes, chunk) = match cargo {
             Cargo::Manifest => (manifest.chunk_count() as usize * 32 + manifest.files().len() * 24, None),
@@ -372,7 +443,7 @@ impl<'a> World<'a> {
         let has_failed =
             [None, chunk].iter().filter_map(|it| copy.refused.get(it)).any(|&at| now < at + memory);
         let is_coming = is_wanted && chunk.is_none_or(|it| copy.coming.contains(it));
-        let refuses = refuses || (is_inquiry && (has_failed || is_coming));
+        let refuses = refuses || is_barred || (is_inquiry && (has_failed || is_coming));
         let holds_it =
             chunk.map_or(is_inquiry && copy.has_manifest, |it| is_patient && copy.have.contains(it));
         let reads_storage = reads_storage && !(from.is_some() && holds_it);

@@ -26,6 +26,7 @@ mod sites;
 mod slow_links;
 mod slow_readers;
 mod stalls;
+mod storage;
 mod storage_views;
 mod successions;
 mod thrift;

@@ -44,7 +44,13 @@ impl Handover {
         let readers: u32 = self.leaving.iter().map(|it| it.readers).sum();
         // A domain that storage fails may need the move to finish its grant.
         let is_failing = roster.present().any(|it| it.state.blame.by_any || it.state.storage_failures > 0);
-        self.is_put_off = !is_failing && earlier > 0 && self.leaving.len() > earlier && readers > budget;
+        let count = |all: &BTreeMap<Addr, Permit>| {
+            all.values().map(|it| it.heads as usize + it.lenders.len()).sum::<usize>()
+        };
+        // Another version is waiting for those that we give up.
+        let is_shrinking = count(&self.permits) > budget as usize;
+        self.is_put_off =
+            !is_failing && !is_shrinking && earlier > 0 && self.leaving.len() > earlier && readers > budget;
         if self.is_put_off {
             self.leaving.truncate(earlier);
         } else {

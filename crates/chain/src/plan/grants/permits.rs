@@ -26,6 +26,10 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
     let able = loaders.iter().filter(|entry| entry.state.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
+    // A domain grants nothing while it waits for a member who may be off, which takes 5 s to tell.
+    if loaders.iter().any(|entry| entry.state.may_grant && entry.state.storage_failures < UNABLE) {
+        loaders.retain(|entry| entry.state.may_grant);
+    }
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
     loaders.sort_by_cached_key(|entry| (entry.state.storage_failures, entry.lot()));

@@ -1,6 +1,6 @@
 //! How many who have nothing to do with a version are summoned all the same, so that they can lend to it.
 //!
-//! While storage works, only a domain that is reading it recruits, and only for a load that lasts. While it fails, more
+//! While storage works, that is only for a load that lasts: in its own domains first, and then in others. While it fails, more
 //! and more are tried, so that one bad read calls few. Before a load is given up, everyone is.
 
 use crate::{
@@ -17,7 +17,7 @@ const FEW_CHUNKS: u64 = 64;
 pub enum Need {
     #[default]
     Nobody,
-    /// Heads are reading, and so many chunks are left beyond one for each loader.
+    /// Heads are reading, and so many more could be of use.
     Speed(u64),
     /// No loader's reads succeed. So many are tried first.
     Access(usize),
