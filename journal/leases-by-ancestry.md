@@ -15,6 +15,8 @@ for successors ([C2c](bugs/C2c-successor-keeps-its-ancestors-leases.md)). The ag
 
 - The keeper has a group of its own. Where `run`'s group is its session's first, it takes a session too: or that group would not be orphaned, and Ctrl-Z would stop a job that no shell can resume.
   To do so always was a wrong guess. A command that makes its own group, as `timeout` does, was then orphaned, and Ctrl-Z did not stop it.
+  It takes one too if the group is already orphaned, as after `nohup … &` and a logout. Otherwise the command's exit orphaned the group anew, and a stopped member was woken. The kernel then sends SIGHUP too, though our test saw only the waking.
+  A test's frozen process woke up under `nohup`, which led us to that.
 - The keeper also takes a session once the command stops in `run`'s group. It had kept that group from being orphaned, so a stopped job outlived its shell, with its lease.
   To rejoin the group meanwhile was weighed, but `kill -9 %1` would then end a daemon's lease. To watch the shell takes `/proc`, and copies the kernel's rule.
   What remains: Ctrl-Z does not stop a command that makes its own group after such a stop, and a job that first stops after its shell has gone stays stopped.

@@ -144,6 +144,14 @@ pub fn lineage(process: &Path) -> impl Iterator<Item = PathBuf> {
     std::iter::successors(Some(process.to_owned()), parent)
 }
 
+/// Whether our nearest ancestor outside our process group is seen to be outside our session too.
+pub fn is_our_group_orphaned() -> bool {
+    let mut places =
+        lineage(Path::new("/proc/self")).map_while(|it| stat_field(&it, 5).zip(stat_field(&it, 6)));
+    let Some((group, session)) = places.next() else { return false };
+    places.find(|it| it.0 != group).is_some_and(|it| it.1 != session)
+}
+
 /// Whether the process has been killed, but one of its threads is in a call that it cannot leave.
 pub fn cannot_die(process: &Path) -> bool {
     // The 31st field has the signals that the thread has yet to take.

@@ -231,6 +231,33 @@ fn sigtstp_stops_no_command_whose_run_leads_its_session() -> Result<()> {
     Ok(())
 }
 
+/// The kernel hangs up a group with a stopped member when it *becomes* orphaned, which this one must not do again.
+#[test]
+fn a_run_in_a_job_whose_shell_has_gone_hangs_up_nobody() -> Result<()> {
+    const JOB: &str = "
+import os, signal, subprocess, sys, time
+shell = os.getpid()
+if os.fork():
+    sys.exit()
+os.setpgrp()
+while os.getppid() == shell:
+    time.sleep(0.01)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+paused = subprocess.Popen(['sleep', '600'])
+paused.send_signal(signal.SIGSTOP)
+os.waitpid(paused.pid, os.WUNTRACED)
+code = subprocess.call(sys.argv[1:])
+state = open(f'/proc/{paused.pid}/stat').read().split()[2]
+paused.kill()
+print(code, state, signal.SIGHUP in signal.sigpending())";
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let mut shell = host.program(None, "setsid");
+    shell.args(["env", "--default-signal", "python3", "-c", JOB, BINARY, "run", &model, "--", "true"]);
+    assert_eq!(Background::start(&mut shell)?.lines().next().as_deref(), Some("0 T False"));
+    Ok(())
+}
+
 /// The kernel sends SIGHUP and SIGCONT to a stopped job that no shell can resume.
 #[test]
 fn a_stopped_job_ends_with_its_shell() -> Result<()> {

@@ -120,9 +120,10 @@ pub fn serve(line: Line) -> io::Result<()> {
 /// So that we outlive a SIGKILL to it.
 ///
 /// Ctrl-Z stops only a group that has a parent elsewhere in its session. We are that for a command that makes its own.
-/// But we must not be for the session's first group, which no shell could resume.
+/// But we must not be for an orphaned group: no shell could resume it, and our command's exit would hang it up.
 fn leave(group: Pid) -> nix::Result<()> {
-    if getsid(None)? == group { setsid().map(drop) } else { setpgid(Pid::from_raw(0), Pid::from_raw(0)) }
+    let is_orphaned = getsid(None)? == group || chainload_paths::ending::is_our_group_orphaned();
+    if is_orphaned { setsid().map(drop) } else { setpgid(Pid::from_raw(0), Pid::from_raw(0)) }
 }
 
 /// For when the command stops in `run`'s group. The kernel hangs up a stopped group once it has no parent elsewhere in its
