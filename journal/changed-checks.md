@@ -608,3 +608,33 @@ Someone who wrote none of these commits read each change. **Three ask for less t
 | Four tests of readers that cannot hold a gate | A seccomp filter stands for the old launchers. | As strict. Another user and a container must now start early. Root with no `CAP_SYS_PTRACE` has no case of its own. |
 | `no_call_fails_…` and its twin, and `gate_processes` | A second user too, and no busy gate is missed. | Stricter. |
 | `a_second_try_waits_…` | It takes the shared budget. | As strict: the same assertions. |
+
+### With the one schedule
+
+These were read, and not run, by someone who wrote none of them. **Two tests of the schedule are looser, and no promise had to make them so.**
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| `any_models_end_near_the_floor` (6fc12e02) | Its slack beyond 1.1 floors went from 0.5 s to 2 s, with the same seed. | **Looser.** It matches the new rule that versions within 2 s have waited alike, but the slack is given to every draw, and not only to those. |
+| `shares_keep_to_the_budget_…` (6fc12e02) | All shares may add up to just under twice the budget, where 1.5 times was the limit. | **Looser,** though within promise 20. Adapters can stay above the budget for as long as they last, so the manual's "briefly twice" and "at most a quarter" say too little. |
+| The three tests of `index/scheduler.rs` | Deleted with it. | **Narrower:** they required a reader for every version. What replaces that assumes that reads end, and bounds no wait for a turn. Real agents broke promise 4 in both ways, as below. |
+| P7d, P7e and P7f in `caps.rs` | Expected failures must now pass, and a new one keeps P7d open. | Stricter, with the same limits. P7e also requires that someone reads. |
+| `stalling_planner.rs`, the hostile fleet and the simulator | They answer runs, budgets and errands. | As strict. Each chunk of a run is still checked. The simulator knows that a borrower's storage is failing before a real one would. |
+| The simulator's `check_overdue` (808f68c7) | An overdue read excuses that lender's reads for that borrower, and no longer the whole fleet. | Stricter. It still excuses those that had already landed. Beside da20ba22 it is looser, as promise 5 now is. |
+| R1's seed 22003935 (808f68c7) | It is expected to fail again. | The same line as in da20ba22, and R1 is still listed. |
+| The checker's `unprivileged` (c60351fa) | It must start early, where it had to wait and say why. | As strict, for a promise that has changed. The checker no longer has a reader that must wait. `combinations` and `tempest` still assume that such a reader does, and judge it as a plain one. |
+| `a_run_in_a_job_whose_shell_has_gone_…` (0bbdfe52) | New. | Sound, but **the fix is partial.** If the shell goes after `run` has started, a stopped neighbour is still woken. That was seen twice on real processes, and not without `run`. |
+| `so_does_a_declaration_that_is_above_a_pinned_one` (aa161451) | It waits for the higher pin, and no longer ends at the first "No space left". | Stricter: D42 must pass, and the lower pin must go. It allows one failed try, which the fix needs. |
+
+**What real agents of 0bbdfe52 did,** by storage's log, in fleets of three to eight on a busy machine.
+
+| trigger | 0bbdfe52 | da20ba22 |
+| --- | --- | --- |
+| Reads of 70 adapters hang, and a sound one is asked for. Default flags. | **No read in 100 s.** | 0.2 s |
+| Reads of two versions hang, with `--storage-readers 1`. | **No read in 130 s.** With one, 3.4 s. | 3.4 s |
+| 22 versions share one reader, with no fault. | **89 s without a chunk,** twice. | 3 s, with four readers |
+| A borrower's link falls to a sixtieth, and a lender's rack then loads. | 12 and 20 s, where it takes 5 with no fault ([P6](bugs/P6-collapsed-loader.md)) | 81 s |
+
+A version with a read in flight keeps its place, so twice the budget of hung ones let no other begin. One that waits is told to, which slows its backstop tenfold.
+With no fault, no rack read a chunk twice: not with idle racks reading, latecomers, cancelled loads, parts, early starts or a cap on the rate.
+Idle readers that were killed, frozen, cut off, denied, slow, hung or given wrong bytes failed no load, and full ones kept their pinned and leased versions. Most of these cases ran once, and volumes were not tried.
