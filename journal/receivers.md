@@ -92,7 +92,7 @@ The earlier build had nearly all of these rules, and took 14.3 to 15.0 s with no
 The later builds also have "Let neighbouring chunks share one request to storage" and other changes beneath the chains, so try those first.
 On them, uplinks at a fifth took 21.0 and 22.3 s even if every rack at half speed was gone around, 22.1 and 21.5 with 0.6 of the peak alone, and 23.8 and 22.5 with healthy neighbours too.
 
-**400 simulated nodes with faults did worse too.** These are the mean and the worst of three seeds. We have not traced them, and no 400 real nodes were run.
+**400 simulated nodes with faults did worse too.** These are the mean and the worst of three seeds. We have not traced them. Real nodes were [run later](runs-on-an-idle-machine.md).
 
 | | before | after |
 | --- | --- | --- |
