@@ -39,5 +39,5 @@ class Tempest(Storm):
     def load(self, node, version, hold, rng):
         also = [rng.choice(self.versions).ref] if rng.random() < 0.25 else []
         style, flags = rng.choice(STYLES + ["early"] * 6), rng.choice(FLAGS)
-        unheeded = ["--early"] * (style != "early" and rng.random() < 0.3)  # It is not root's, so it waits.
-        return Load(node, version.ref, hold, style, [*unheeded, *flags], also)
+        unprivileged = style != "early" and rng.random() < 0.3
+        return Load(node, version.ref, hold, "early" if unprivileged else style, flags, also, unprivileged=unprivileged)

@@ -20,10 +20,10 @@ PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
 
 
 class Load:
-    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=(), only=()):
+    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=(), only=(), unprivileged=False):
         """Holds the model, and the versions in `also`, for `hold` seconds, or until `release` if that is None.
 
-        `only` names the files of a part.
+        `only` names the files of a part. An early load's `run` is root's, unless it is `unprivileged`.
         """
         cluster = node.cluster
         self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
@@ -34,7 +34,7 @@ class Load:
         lists = {"flags": list(flags), "also": list(also), "only": list(only)}
         self.note("asked", node=node.name, ref=ref, style=style, code=code, **lists)
         self.errors = cluster.work / f"load-{self.id}.log"
-        user = 0 if style == "early" else NOBODY
+        self.user = user = 0 if style == "early" and not unprivileged else NOBODY
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
                 self.command(code, **lists),
@@ -54,7 +54,7 @@ class Load:
         cluster = self.node.cluster
         reader = [PYTHON, "-IS", cluster.work / "reader.py", self.style, str(code), "{}"]
         reader += [f"{{with{number}}}" for number in range(len(also))]
-        if self.style == "early":
+        if self.user == 0:
             reader = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", *reader]
         flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
         flags += ["--early"] * (self.style == "early") + [f"--only={path}" for path in only]

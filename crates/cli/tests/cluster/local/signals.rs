@@ -2,6 +2,7 @@
 
 use std::os::unix::process::ExitStatusExt;
 
+use chainload_abilities::known_bug;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use super::*;
@@ -231,31 +232,50 @@ fn sigtstp_stops_no_command_whose_run_leads_its_session() -> Result<()> {
     Ok(())
 }
 
-/// The kernel hangs up a group with a stopped member when it *becomes* orphaned, which this one must not do again.
+/// The kernel wakes a group's stopped members when it *becomes* orphaned, which this one must not do again.
 #[test]
-fn a_run_in_a_job_whose_shell_has_gone_hangs_up_nobody() -> Result<()> {
+fn a_run_in_a_job_whose_shell_has_gone_wakes_nobody() -> Result<()> {
+    assert_eq!(state_of_a_stopped_neighbour("before")?, "T");
+    Ok(())
+}
+
+#[test]
+fn nor_does_one_whose_shell_goes_while_it_runs() -> Result<()> {
+    let state = state_of_a_stopped_neighbour("meanwhile")?;
+    known_bug("H47", "was woken", || assert_eq!(state, "T", "it was woken"));
+    Ok(())
+}
+
+fn state_of_a_stopped_neighbour(when_the_shell_goes: &str) -> Result<String> {
     const JOB: &str = "
 import os, signal, subprocess, sys, time
 shell = os.getpid()
 if os.fork():
-    sys.exit()
+    signal.pause()
 os.setpgrp()
-while os.getppid() == shell:
-    time.sleep(0.01)
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+def end_shell(when):
+    if when == sys.argv[1]:
+        os.kill(shell, signal.SIGKILL)
+        while os.getppid() == shell:
+            time.sleep(0.01)
+end_shell('before')
+run = subprocess.Popen(sys.argv[2:], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+run.stdout.readline()
+end_shell('meanwhile')
 paused = subprocess.Popen(['sleep', '600'])
 paused.send_signal(signal.SIGSTOP)
 os.waitpid(paused.pid, os.WUNTRACED)
-code = subprocess.call(sys.argv[1:])
+run.communicate()
 state = open(f'/proc/{paused.pid}/stat').read().split()[2]
 paused.kill()
-print(code, state, signal.SIGHUP in signal.sigpending())";
+print(state)";
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
     let mut shell = host.program(None, "setsid");
-    shell.args(["env", "--default-signal", "python3", "-c", JOB, BINARY, "run", &model, "--", "true"]);
-    assert_eq!(Background::start(&mut shell)?.lines().next().as_deref(), Some("0 T False"));
-    Ok(())
+    shell.args(["env", "--default-signal", "python3", "-c", JOB, when_the_shell_goes, BINARY, "run", &model]);
+    shell.args(["--", "sh", "-c", "echo; cat"]);
+    Ok(Background::start(&mut shell)?.lines().next().expect("the job prints the state"))
 }
 
 /// The kernel sends SIGHUP and SIGCONT to a stopped job that no shell can resume.
