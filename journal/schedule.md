@@ -6,18 +6,18 @@ A fast reader asks for neighbouring chunks in one request. Elections are still h
 ## The problem
 
 Storage idled while a rare model ended, one replica read with only its own rack, and small models waited behind a large one.
-Seconds are of real agents on kernel-shaped links at 1/20,000, on 32 cores that others had loaded to between 30 and 130. Each is one run.
+Seconds are of real agents on kernel-shaped links at 1/20,000, on 32 cores that others had loaded to between 10 and 230. Each is one run, of one seed, and "after" is of several builds on the way to this one.
 
 | real agents | limit | before | after |
 | --- | --: | --: | --: |
 | 182 servers and three models, together: until they serve | 27.5 | 27.0 | 25.9 |
 | the same over 40 s | 27.5 | 33.5 | 26.9 |
 | the same with faults | 31 | 34.0 | 29.8 |
-| a rare model beside two popular ones | 18.4 | 26.6 | 16.6 |
-| six small models beside a large one: the median | 6.8 | 8.2 | 5.7 |
+| a rare model beside two popular ones | 18.4 | 26.6 | 16.6; 17.4 |
+| six small models beside a large one: the median | 6.8 | 8.2 | 5.7; 6.3 |
 | one replica in one rack | 9.8 | 31.5 | 7.4 |
 | a third of the servers dark, and etcd | 20.8 | 21.0 | 18.1 |
-| twenty models on 100 Gb/s links: the slowest, and the median | 57.5, 32 | 55.5, 30.3 | **59.6, 35.1** |
+| twenty models on 100 Gb/s links: the slowest, and the median | 57.5, 32 | 55.5, 30.3; 57.0, 31.8 | **59.6, 35.1** |
 | 128 adapters beside a model: the median | 3 | 0.8 | **3.05** |
 
 The gain over 40 s is that of [the mended chains](receivers.md): with the schedule alone it was 36.5 s. Earlier builds served together in 26.3 and 28.0 s, and with faults in 31.6 and 28.5.
@@ -68,6 +68,8 @@ These are simulated with the real state machines, by `cargo run --release --exam
 | Plain servers for each byte | Half-read small models passed one that eleven servers wanted, whose links need 25 s: a median of 36 s. With the servers to the power of 1.5 it is 30. |
 | Measuring the width against the share that was given | Each change of share looked like a full link, and the region's median stayed at 24 s. It goes by readers that hold grants, with a lag, and must last a second. |
 | Waits that count from each version's very first ask | The rare model's manifest came a second sooner, so it went first, and the large one's ring drained after the floor: 28.0 s. Those within 2 s are now alike. |
+| For twenty models on real links, not offering a lender that reads for another version | 56.8 and 58.5 s, with medians of 34.4 and 31.8. With a width of a third from the start too: 59.9 and 62.4, with 29.5 and 29.3. |
+| There, recruiting no other domains | 61.2 and 67.8 s. |
 | Putting off a change of permits, also when they shrink | The first version to ask kept nine readers for 4 s on a share of one. |
 
 ## Lenders anywhere
@@ -98,6 +100,9 @@ An open-ended request that later chunks join would read bytes that may yet be st
 ## What is left
 
 - **Lenders read one chunk a request,** and a head borrows at most 64 at once. A version that few servers want can thus pass 3,000 requests a second, and from a bucket each head borrows under 2 GB/s.
+- **Twenty models on 100 Gb/s links end about 3 s later than they did, and so does their median.** The last few have one server each, whose links leave storage half idle.
+  Reserving readers for such a server did not help, and is what costs the median. [This patch](lone-server.patch) to the present code takes that rule out, and should be applied next:
+  with it three runs took 57.7, 58.7 and 59.7 s, with medians of 31.1 to 31.3, and the simulator's seeds with several versions passed.
 - **One election for the fleet.** Versions that have different planners have different schedules. Only the cap on the rate is then divided, by the share of domains in reach.
 - **The canvass** still serves loads that their storage refuses.
 - **Blank agents whose registry is over 30 s late** still each read a copy ([P7b](bugs/P7b-no-councillor-in-reach.md)).

@@ -1,5 +1,5 @@
 # P7e. Every version has a reader, however small `--storage-readers` is
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Twelve nodes each loaded another version on a budget of 2, and 8 read at once.
 **Found by.** A separate review of the fleet, on real processes.
@@ -12,7 +12,11 @@ To divide the readers among domains that do not feed each other would leave each
 **Test.** `crates/cli/tests/cluster/caps.rs::many_versions_share_the_budget_of_readers`, which is expected to fail.
 **Cost.** None.
 
-## Fixed
+## Partly fixed
 
 In [the schedule](../schedule.md), versions take turns of 4 s, and one that waits is told so, which slows its backstop. Nothing is read before the schedule has answered.
-A read that outlasts its turn still counts, so at most twice the budget reads at once. The test above passes. With `--cross-domain false` the flag counts for each domain, which the manual now says.
+A read that outlasts its turn still counts, so at most twice the budget reads at once.
+
+Held strictly, that passed the test above and broke promise 4, as a separate test found before any release. 70 adapters whose reads hung kept a sound one waiting for over 100 s,
+and with no fault, 22 versions on one reader went 89 s without a chunk. So a version that has waited 8 s now has a turn beyond the budget, and the test is again expected to fail.
+With `--cross-domain false` the flag counts for each domain.

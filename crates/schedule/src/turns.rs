@@ -3,6 +3,8 @@
 //! Brief ones, such as adapters, mostly wait for their plans, and hundreds of them would leave every model one reader. So
 //! they take at most a quarter of the budget from lasting ones, and may go beyond it. What is left of twice the budget is
 //! for reads that outlast their turns.
+//!
+//! Reads may hang, and versions may be many. Loads must finish all the same, so one that has waited long has a turn beyond the budget.
 
 use std::time::Duration;
 
@@ -10,11 +12,15 @@ use crate::{Demand, order::worth};
 
 /// Long beside a change of plan, and short beside the 25 s after which a starved load reads unbidden.
 const TURN: Duration = Duration::from_secs(4);
+/// The longest that a version waits for a turn, unless the cap on the rate holds it back.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 pub struct Turn {
     is_on: bool,
     has_had_one: bool,
+    /// This one is beyond the budget.
+    is_extra: bool,
     since: Duration,
 }
 
@@ -25,7 +31,7 @@ pub struct Taker<'a> {
 
 impl Turn {
     pub fn new(now: Duration) -> Self {
-        Self { is_on: false, has_had_one: false, since: now }
+        Self { is_on: false, has_had_one: false, is_extra: false, since: now }
     }
 
     pub fn is_on(self) -> bool {
@@ -51,12 +57,19 @@ pub fn deal(all: &mut [Taker], budget: u32, is_in_debt: bool, now: Duration) -> 
     let (mut on, mut may_begin) = ([0; 2], (budget * 2).saturating_sub(count(&is_busy)));
     for taker in all {
         let (kind, begins) = (usize::from(taker.demand.is_brief), u32::from(!is_busy(taker)));
-        let is_on = may_read(taker) && on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
-        if is_on {
+        let Turn { is_on: was_on, is_extra, since, .. } = *taker.turn;
+        let has_place =
+            may_read(taker) && on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
+        if has_place {
             (on[kind], may_begin) = (on[kind] + 1, may_begin - begins);
         }
-        if is_on != taker.turn.is_on {
-            *taker.turn = Turn { is_on, has_had_one: true, since: now };
+        let is_owed = if was_on {
+            is_extra && now < since + TURN
+        } else {
+            may_read(taker) && since + LONGEST_WAIT <= now
+        };
+        if (has_place || is_owed) != was_on {
+            *taker.turn = Turn { is_on: !was_on, has_had_one: true, is_extra: !has_place, since: now };
         }
     }
     budget + if on[0] > 0 { on[1].saturating_sub(yielded) } else { 0 }

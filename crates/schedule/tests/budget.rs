@@ -24,15 +24,15 @@ fn readers_of(budget: u32, demands: &[Demand]) -> Vec<u32> {
 }
 
 #[test]
-fn shares_keep_to_the_budget_use_all_of_it_and_come_round_to_everyone() {
+fn shares_keep_to_the_budget_and_use_all_of_it() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..300 {
         let (budget, rate, count) = (rng.u32(1..40), rng.u64(1000..), rng.usize(1..60));
         let whole = Budget { readers: budget, bytes_per_second: Some(rate) };
         let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
         let (mut schedule, mut shares) = (Schedule::default(), vec![whole; count]);
-        let mut has_read = vec![false; count];
-        for step in 0..count as u32 * 12 {
+        // Until the first has waited 8 s.
+        for step in 0..16 {
             demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
             review(&mut schedule, whole, &mut shares, STEP * step);
             let of = |is_brief| shares.iter().zip(&demands).filter(move |it| it.1.is_brief == is_brief);
@@ -45,13 +45,30 @@ fn shares_keep_to_the_budget_use_all_of_it_and_come_round_to_everyone() {
                 let is_reading = demands.iter().any(|it| it.reading > 0);
                 assert!(is_reading || usable.sum::<u32>() >= budget, "readers are left unused");
             }
-            for ((demand, share), has_read) in demands.iter_mut().zip(&shares).zip(&mut has_read) {
+            for (demand, share) in demands.iter_mut().zip(&shares) {
                 demand.reading = share.readers.max(demand.reading * rng.u32(..2));
-                *has_read |= share.readers > 0;
             }
             assert!(demands.iter().filter(|it| it.reading > 0).count() as u32 <= budget * 2);
         }
-        assert!(has_read.iter().all(|&it| it), "one has had no turn");
+    }
+}
+
+#[test]
+fn no_version_waits_over_eight_seconds_though_every_read_hangs() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..100 {
+        let (whole, count) = (Budget { readers: rng.u32(1..40), bytes_per_second: None }, rng.usize(1..100));
+        let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
+        let (mut schedule, mut shares, mut last_read) =
+            (Schedule::default(), vec![whole; count], vec![0; count]);
+        for step in 0..80 {
+            demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
+            review(&mut schedule, whole, &mut shares, STEP * step);
+            for at in (0..count).filter(|&at| shares[at].readers > 0) {
+                (demands[at].reading, last_read[at]) = (1, step);
+            }
+            assert!(last_read.iter().all(|&last| step - last <= 16), "one has had no turn");
+        }
     }
 }
 

@@ -130,7 +130,7 @@ fn many_versions_share_the_budget_of_readers() -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
     let readers = || cluster.all().filter(|&node| cluster.received_bytes(node) > 100_000).count();
     _ = wait_until("too many read", || readers() > 2);
-    assert!((1..=2).contains(&readers()), "{} read at once", readers());
+    known_bug("P7e", "read at once", || assert!(readers() <= 2, "{} read at once", readers()));
     Ok(())
 }
 
