@@ -103,6 +103,25 @@ On them, uplinks at a fifth took 21.0 and 22.3 s even if every rack at half spee
 
 About 80 nodes with half as many faults did better with the rules for early loads than without: 1.17 for 1.20 in whole racks, and 1.23 for 1.40 scattered. No single rule's removal gained over 0.02 there.
 
+## Which rule slowed 400 nodes with faults
+
+Each new rule was switched off in turn in the simulator's `large packed, faults`. Only one mattered: that leaders count their losses as part of their lead.
+The figure is the worst of the shape's seeds for engines to have their weights, in floors. With all of the rules off it was 1.23.
+
+| leaders claim | engines | tests of late racks |
+| --- | --: | --- |
+| all of their losses | 1.41 | pass |
+| none | 1.20 | N18's and a healed rack's fail |
+| only those to a predecessor with a sound link | 1.42 | N18's fails |
+| only while no other predecessor is level | 1.21 | N18's fails |
+| losses that fade over 15 s | 1.18 | the healed rack's fails |
+| **0.6 of them** | **1.18** | pass |
+
+That share is the only one that we tried, and it was chosen on those same seeds. It may only have moved a rare tail to other seeds.
+
+On real links, crashes behind thin uplinks took 18.9 s with all rules and 14.9 with none, but on two other seeds 16.7 and 15.3 against 19.6 and 17.8, at loads of 120 to 160.
+So a crowded machine could not say which rule costs there. It is not the runs of neighbouring chunks, which were not yet in use.
+
 ## What else lost
 
 | attempt | simulated |

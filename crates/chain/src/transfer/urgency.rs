@@ -31,6 +31,8 @@ pub const FAR_BEHIND: u32 = 10;
 const EARLY_SHARES: (u32, u32) = (FAR_BEHIND, 5);
 /// A link that is in full use averages about this share of its peak rate.
 const BUSY: f64 = 0.85;
+/// Of what a leader has lost, it claims this share. Claiming all of it slowed restarts with faults: see journal/receivers.md.
+const CLAIMED: f64 = 0.6;
 
 #[derive(Default)]
 pub struct Urgency {
@@ -99,7 +101,7 @@ impl Urgency {
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
-        let conceded = if needs.first.is_some() { self.conceded as u32 } else { 0 };
+        let conceded = if needs.first.is_some() { (self.conceded * CLAIMED) as u32 } else { 0 };
         let claim = |left: u32| if left == needs.left() { left.saturating_sub(conceded) } else { left };
         let lacks =
             ahead.map(|(left, chunks)| Lack { left: claim(left), chunks: shorten(chunks.common(&awaited)) });
