@@ -1,0 +1,17 @@
+# Breaches that an outside checker saw after the schedule
+
+It ran twice, each time with a new seed, adapted to the promises that 0.4.0 changes. The numbers are the checker's own. None of these has been traced.
+At 0bbdfe52 seven fleets ran at once, beside other work. At 1a529e33 eleven did, on an otherwise idle machine of 32 cores.
+
+| promise | stretch | at | what it saw |
+| --- | --- | --- | --- |
+| 49, caps | `alone` | 1a529e33 | A node used 6,385,664 bytes of an accelerator tier of 5,000,000, once in 629 checks. |
+| 5, one read | `calm-queued` | 1a529e33 | With no fault, a rack read one chunk twice, 5.6 s apart. The rule for overdue lenders is a suspect. |
+| 4, loads finish | `gates` | 1a529e33 | An early command was stopped, with exit 1, because its gate had died. The checker did not excuse that one. |
+| 75, parts | `costs` | 1a529e33 | A node that lacked a fifth took in 2,515,760 bytes, against a limit of 2,350,000. |
+| 13, shared links | `flood` | 1a529e33 | A load took 46.1 s, against 43.9. |
+| 11, stealing | `chain` | both | A slow reader of storage held a healthy node for 13.1 and 13.6 s, against 10. |
+| 41, `--no-wait` | `keeps` | both | A version was refused with 73 because of what its own pin keeps. |
+| 6, slow nodes | `collapse-pair` | 0bbdfe52 | A collapsed mate held a healthy node for 15.1 s, against 10. |
+
+At 1a529e33, 400 servers with faults served after 87.0 s in one run. That seed had taken 94.6 s on another machine, before leaders [claimed only part of their losses](receivers.md).
