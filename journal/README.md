@@ -162,6 +162,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [the-kubernetes-registry](the-kubernetes-registry.md): Members and the record in the Kubernetes API.
 - [schedule](schedule.md): One schedule shares storage among versions, and any idle agent may read.
 - [breaches-after-the-schedule](breaches-after-the-schedule.md): Eight untraced breaches that an outside checker saw.
+- [two-thousand](two-thousand.md): 2,000 real agents play the target of half a minute.
 - [receivers](receivers.md): Receivers that choose their own sources lost to the chains twice. Each cause was mended instead.
 - [middle-rate](middle-rate.md): Why more cores give a relay nothing, and what ready pages would gain.
 - [testing-the-data-path](testing-the-data-path.md): Faults found in several links and lending, and verdicts on changed checks.
