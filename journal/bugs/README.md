@@ -2,7 +2,7 @@
 
 One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a separate review tried against it.
 An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the
-[known issues](../../README.md#known-issues), and `scripts/test` checks that each has a test that is expected to fail.
+[known issues](../../docs/known-issues.md), and `scripts/test` checks that each has a test that is expected to fail.
 
 | group | what went wrong |
 | --- | --- |

@@ -43,7 +43,7 @@ def known_bug(bug, reason):
         if reason not in str(failure):
             raise
     else:
-        pytest.fail(f"this test of {bug} passes now: remove its mark, and its row in README.md")
+        pytest.fail(f"this test of {bug} passes now: remove its mark, and its row in docs/known-issues.md")
     with open(os.environ.get("CHAINLOAD_TEST_KNOWN_BUGS", os.devnull), "a") as bugs:
         print(bug, os.environ["PYTEST_CURRENT_TEST"].split()[0], file=bugs)
     pytest.xfail(f"{bug}: {reason}")

@@ -52,7 +52,7 @@ pub fn can_trace() -> bool {
 /// contains `reason`. Any other panic is a failure, and so is none: the bug is then fixed, and the mark must go.
 pub fn known_bug(bug: &str, reason: &str, test: impl FnOnce()) {
     let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("this test of {bug} passes now: remove its mark, and its row in README.md");
+        panic!("this test of {bug} passes now: remove its mark, and its row in docs/known-issues.md");
     };
     let said = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
     if !said.is_some_and(|said| said.contains(reason)) {
