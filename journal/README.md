@@ -113,6 +113,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
 - [combinations](combinations.md): A seeded test that draws features together, and which known bugs it finds.
 - [changed-checks](changed-checks.md): A review of six checks that changed along with the code that they judge.
+- [the-manual](the-manual.md): The manual keeps what a task needs. This has the rarer details that left it.
 - [benchmark-page](benchmark-page.md): The page of figures is written from saved runs of one commit.
 - [simulator](simulator.md): What the simulator models, what it found, and its error.
 - [fresh-seeds](fresh-seeds.md): How often fresh seeds failed, and which.
@@ -127,6 +128,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [cost-of-the-fixes](cost-of-the-fixes.md): The restart of 400 servers, before and after them.
 - [cost-of-the-gate-and-encryption](cost-of-the-gate-and-encryption.md): What they cost 400 and 1,008 nodes on one machine.
 - [limits-of-0.2.0](limits-of-0.2.0.md): The runs behind the manual's known limits.
+- [upgrade-details](upgrade-details.md): Every upgrade step of each release, the rare ones too.
 - [fixes-in-0.2.0](fixes-in-0.2.0.md): All that the first release fixed.
 - [releases-in-full](releases-in-full.md): Each change in 0.2.0 and 0.3.0, and the upgrade steps from development builds.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.

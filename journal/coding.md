@@ -110,11 +110,11 @@ FP8, and 36.6 to 36.7 s for BF16 over three seeds. The simulator charges no CPU 
 - **A link codes unless that would slow it.** A receiver of a fast link whose cores are all busy asks for chunks as they are. On an encrypted link it asks for a quick coding instead,
   which leaves 0.75 of BF16, costs about as much as a copy, and spares the cipher and the sockets a quarter of their work. `--coding false` turns coding off for an agent's links.
 - **What will not shrink is sent as it is.** The sender judges a chunk by up to four samples of 4 KiB.
-- **On a fast link, a chunk is coded once, and [sealed once](../docs/reference/encryption.md#chunks-that-are-sealed-once).** A relay decodes it and checks it against its digest, and only then sends on what it received from a peer or a pack.
+- **On a fast link, a chunk is coded once, and [sealed once](../docs/reference/encryption.md#chunks-that-are-encrypted-once).** A relay decodes it and checks it against its digest, and only then sends on what it received from a peer or a pack.
   It keeps the latest chunks for that, in at most 640 MiB, and only while a follower is asking for them. It codes again from its own copy for a follower that is
   further behind, for a second or a slow one, and if a chunk that would shrink came bare. A relay with CPU to spare also turns a quick coding into the full one, if its follower wants that.
 - **Other buffers are small.** An agent has at most 40 MiB for coding, and about 1 MiB for each fast stream.
-- **Storage sends raw bytes** to the heads, unless the version has a [pack](../docs/reference/stores.md#packs). To fill 100 Gb/s links with raw BF16 it must give 18.7 GB/s in all, and
+- **Storage sends raw bytes** to the heads, unless the version has a [pack](../docs/reference/stores.md#compressed-copies). To fill 100 Gb/s links with raw BF16 it must give 18.7 GB/s in all, and
   `--max-storage-rate` must allow that: it counts raw bytes, even of a pack. `--max-send-rate` counts bytes on the wire.
 
 `chainload status` and the [metrics](../docs/reference/metrics.md) show bytes on the wire beside bytes delivered.

@@ -59,7 +59,7 @@ A process called `cache-copier` makes each copy. If the command ends first, that
 After such a wait the agent checks the model again. If it has gone or is slow, `run` hashes the model itself, and starts without it.
 A cache has space only while the model has, so it never keeps the model from its room. A stale one has another key, so vLLM ignores it.
 
-vLLM's key includes the model's path, which is [the same on every node](../docs/concepts/tiers.md#the-path-of-a-version) but names the version. Under
+vLLM's key includes the model's path, which is [the same on every node](../docs/concepts/tiers.md#where-a-version-goes) but names the version. Under
 `--early`, the plug-in puts a digest of the architecture in its place: the settings, the code, and the tensors' names, types
 and shapes. So today's cache serves tomorrow's weights. Build the cache under `--early` too, or its key will differ. The
 plug-in keeps the path if weights may be folded into the compiled code (Inductor's `freezing` or `max_autotune`).

@@ -46,7 +46,7 @@ This is the list as it stood at that release. Each fix has its file in [bugs](bu
 - A writer to etcd, or a user who took an agent's port, could pass a handshake on, and get models without the secret.
 - A peer that knew the secret could freeze an agent with one message, take all of its descriptors, threads or memory, fill its log, stop it lending, or answer `status` for any node.
 - One user could keep others off the socket, fail their short digests, or take the agent's time and memory. Readers of `/proc/locks` slow loads less, and `ls` and `evict` no longer read it.
-- A writer to etcd could freeze every agent with two keys, or with many members or rollouts. Agents now [read only so much](../docs/concepts/security.md#what-etcd-and-storage-may-take), and stage 128 rollouts at once. Members that never answer still delay a cold load.
+- A writer to etcd could freeze every agent with two keys, or with many members or rollouts. Agents now [read only so much](../docs/concepts/security.md#limits-on-peers), and stage 128 rollouts at once. Members that never answer still delay a cold load.
 - Rollouts that waited for room beside many cached versions could take all of the agent's thread. They now look less often, and may notice room up to 20 s late.
 - Small manifests in the store, and answers to `describe` that nobody read, could take gigabytes. A load now fails if the manifests of waiting loads fill 1 GiB.
 - With mutual TLS and no secret, a flood from many addresses kept far members out. Those that have called before now get in.

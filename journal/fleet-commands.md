@@ -45,7 +45,7 @@ Rare cases and exact figures that [the manual](../docs/guides/operating.md) leav
 
 **Seeing and withdrawing versions**
 
-- With targets, `pin`, `unpin` and `evict` write an order in [the fleet's record](../docs/concepts/registry.md#the-record). Each node carries it out once, as soon as it can, also one that joins later, unless it has refused it.
+- With targets, `pin`, `unpin` and `evict` write an order in [the fleet's record](../docs/concepts/registry.md#the-desired-state). Each node carries it out once, as soon as it can, also one that joins later, unless it has refused it.
   A later order, `prefetch` or local `pin` or `unpin` overrides it, and so does a later load for an eviction that had yet to reach its node. A `pin` of a version that no target has is not recorded.
 - A command exits with 0 once it is recorded and every registered target has obeyed. It names those that [have lately left](../docs/concepts/registry.md#who-is-the-fleet), and claims nothing of them.
   Otherwise the code is 76 if copies were leased, pinned or loading, 66 if there was nothing to pin, 74 if a node's `pin` or `unpin` is unconfirmed, and 1 if the registry or a node failed, a name matched no running node, or the list of nodes is in doubt.

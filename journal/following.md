@@ -116,7 +116,7 @@ Rare cases and exact figures that [the manual](../docs/guides/following.md) leav
 
 **Following a tag**
 
-Following is accepted only for [the engines on which a swap is proven](../docs/guides/engines.md#swapping-versions-in-a-live-engine), which today **excludes every GPU**.
+Following is accepted only for [the engines on which a swap is proven](../docs/guides/following.md#which-engines-can-swap), which today **excludes every GPU**.
 It also needs `--served-model-name` and a single API server, and rules out gRPC, the Rust front end and stored responses. Any other server
 exits before it has answered anything, and its log gives the cause. Under either flag, the engine also refuses any request that has gone around the middleware.
 It zeroes each block of the KV cache that changes hands, so one request's NaN reaches no other. If a worker dies, the server exits with 1, or with 65 if a file on its node was spoilt.

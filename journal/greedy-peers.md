@@ -20,7 +20,7 @@ Made-up digests that were dropped at once, to join or to borrow a manifest, did 
 
 A limit for the whole agent would bound its memory, but one peer could fill it and so fail the others. Displacing the oldest, as we do with strangers, would
 cut honest lines in a test fleet that shares an address. So each address has a semaphore for each thing that it can hold, and
-[the limits](../docs/concepts/security.md#what-one-peer-may-take) leave room for thousands of agents. Only connections and new versions are refused, and the rest waits its turn.
+[the limits](../docs/concepts/security.md#limits-on-peers) leave room for thousands of agents. Only connections and new versions are refused, and the rest waits its turn.
 
 A version that the agent has, or is already moving, costs nothing. So a planner that an attacker has made to call others about made-up versions can still fetch real ones from them.
 

@@ -36,7 +36,7 @@ Codings that a follower has passed over also make way for new ones.
 
 ## Sealing once
 
-[The manual](../docs/reference/encryption.md#chunks-that-are-sealed-once) has the scheme. A secret for each answer, and not one for the fleet or for a while, needs no agreement, no rotation and no rule about nonces.
+[The manual](../docs/reference/encryption.md#chunks-that-are-encrypted-once) has the scheme. A secret for each answer, and not one for the fleet or for a while, needs no agreement, no rotation and no rule about nonces.
 It also lets a parcel be ordinary records, opened by the same code.
 
 Where should the ciphertext wait for the follower's request? One thread sent 1.2 GB on loopback, three times:

@@ -84,7 +84,7 @@ counts what coding saves on its sample, and leaves out what small pages cost and
 
 **With systemd**
 
-The agent has no privileges. Its unit brings up `chainload-gate`, a small process that mounts [the gate](../docs/guides/first-token.md#the-gate) for it.
+The agent has no privileges. Its unit brings up `chainload-gate`, a small process that mounts [the gate](../docs/guides/first-token.md#the-fuse-mount) for it.
 Either unit can be restarted under live servers. To do without early starts and that process, mask it.
 
 A tier in another folder must belong to the user `chainload`, and lie outside `/home`, `/tmp`, `/var/tmp`, `/usr` and `/etc`, which the unit hides or makes read-only.
@@ -102,7 +102,7 @@ systemd may warn of a left-over `model-gate` after a restart. That is meant: it 
 - Agents have a priority class above ordinary pods, since no server starts without one.
 - An init container mounts the RAM tier on the host whenever it is missing, as after a reboot. An `emptyDir` would die
   with the agent's pod, and other pods could not map it.
-- Two small privileged pods on each node mount [the gate](../docs/guides/first-token.md#the-gate) and the volumes. The latter may change its own labels on its own node, and before Kubernetes 1.30 nothing. With `volumes.readPods=true` it [records when an engine was ready](../docs/guides/large-fleets.md#why-was-that-restart-slow), but every node may then read any pod in the cluster, with its environment.
+- Two small privileged pods on each node mount [the gate](../docs/guides/first-token.md#the-fuse-mount) and the volumes. The latter may change its own labels on its own node, and before Kubernetes 1.30 nothing. With `volumes.readPods=true` it [records when an engine was ready](../docs/guides/troubleshooting.md#why-was-that-restart-slow), but every node may then read any pod in the cluster, with its environment.
 - Only the agent's memory request reserves the RAM tier, and a restarted agent's usage no longer shows the tier. Let no autoscaler lower that request: the next agent would shrink the tier to fit it, and refuse larger models. A pending pod may take that room while an agent restarts, and is then preempted.
 - To change the secret, edit the Kubernetes secret [in two steps](../docs/guides/upgrading.md#changing-the-secret). Agents notice by themselves.
 
@@ -123,7 +123,7 @@ The Secret and the fleet's record stay for the next install. `kubectl delete con
 
 A volume brings neither a compile cache nor our plug-in for vLLM. For those, a pod in a `privileged` namespace can use `run`.
 `example.enabled=true` adds [a vLLM deployment](../deploy/helm/chainload/templates/example-vllm.yaml) with its
-compile cache. It starts once the model is whole, since a pod [cannot hold the gate's device](../docs/guides/first-token.md#if-a-gate-dies). Any reader's pod needs what it has: the socket's directory and group, and the RAM
+compile cache. It starts once the model is whole, since a pod [cannot hold the gate's device](../docs/guides/first-token.md#if-the-mount-dies). Any reader's pod needs what it has: the socket's directory and group, and the RAM
 tier at the same path as in the agent's container, with `mountPropagation: HostToContainer`. It must not run as root, who is an admin of the whole fleet. Its image needs only the wheel, which `pip wheel ./python --wheel-dir dist`
 builds. The wheel's name gives the oldest glibc that it runs on: 2.34, if it was built on Debian 12.
 `chainload ls` names such a reader's pod.

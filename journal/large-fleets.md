@@ -59,11 +59,11 @@ it was in the tier before the relay had counted it. The loader now says how much
 
 ## Details as of 0.4.0
 
-Rare cases and exact figures that [the manual](../docs/guides/large-fleets.md) leaves out.
+Rare cases and exact figures that [the manual](../docs/guides/operating.md) leaves out.
 
 **Labels**
 
-- To change its labels, restart the agent. It then follows the rollouts and orders that select it, but for orders that it has [overridden since](../docs/concepts/registry.md#the-record).
+- To change its labels, restart the agent. It then follows the rollouts and orders that select it, but for orders that it has [overridden since](../docs/concepts/registry.md#the-desired-state).
 
 **Why was that restart slow?**
 

@@ -87,7 +87,7 @@ Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves
 
 A rotten chunk is dropped, and counted in `rotten_chunks_total`. The version is then unfinished: the next load fetches just
 those chunks, and writes them in place once they are verified, so it needs no extra room. Until then, opening their file
-waits in [the gate](../docs/guides/first-token.md#the-gate), or without one fails with ELOOP. If the version is leased, the agent begins that load at once, unless root has put files of its own there, and repeats it if it fails.
+waits in [the gate](../docs/guides/first-token.md#the-fuse-mount), or without one fails with ELOOP. If the version is leased, the agent begins that load at once, unless root has put files of its own there, and repeats it if it fails.
 A file that root has deleted or replaced counts against its tier for as long as a reader holds it. If that leaves no room to fetch it again,
 the load fails, and says to restart the readers.
 

@@ -85,7 +85,7 @@ The seal also still leaked a fine-tune that missed every sample, while the manua
 | Seal only in buckets | That breaks the promise just where it is hardest to see. |
 | Wrap the key under the fleet's secret | It leaks nothing, and is the one to build if a policy proves too much to ask. But every trainer would hold the secret, and with none given the pack is open anyway. |
 
-So for a while **a bucket's policy for the files' prefix again did not cover their pack.** `publish` warned of that, and [the manual](../docs/concepts/security.md#packs-and-differences) gave the one rule that closed it. Both tests are restored.
+So for a while **a bucket's policy for the files' prefix again did not cover their pack.** `publish` warned of that, and [the manual](../docs/concepts/security.md#keeping-a-private-model-private) gave the one rule that closed it. Both tests are restored.
 
 The 64 agents seemed to have slowed from 12.0 s to 12.5 to 12.7 with the seal. In alternate runs on one quiet machine, the commit before it took 12.6, 12.3 and 12.2 s, and the one that drops it 12.4, 12.3 and 12.6, with nothing read twice.
 So the earlier code is as slow there, and no regression shows.

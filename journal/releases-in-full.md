@@ -174,8 +174,8 @@ Manifests, and whole copies on disk, keep their formats.
   and `DOCKER_AUTH_CONFIG`. A denial and `doctor` say which login was used, and an agent's loads share one.
 - [`gc`](../docs/guides/removing.md) retires the versions in a store that nothing needs, and frees them days later. `untag` removes a tag, and `tag-history` lists its moves.
 - `chainload forget` gives up nodes that have left the fleet, a disk that has left a node, or a lost list of pins.
-- Fleet commands can [succeed with a share](../docs/guides/large-fleets.md) of the nodes, by `--at-least 99%`, and `--select` nodes by their agents' `--labels`.
-- `chainload history` [shows the last restart](../docs/guides/large-fleets.md), names its slowest servers and why, and draws a timeline. `run --ready-url` adds when each engine was ready.
+- Fleet commands can [succeed with a share](../docs/guides/operating.md) of the nodes, by `--at-least 99%`, and `--select` nodes by their agents' `--labels`.
+- `chainload history` [shows the last restart](../docs/guides/operating.md), names its slowest servers and why, and draws a timeline. `run --ready-url` adds when each engine was ready.
 - `publish --base VERSION` also keeps a checkpoint's [difference](../docs/guides/differences.md) from an earlier one. Nodes that hold that one fetch only the difference, which is about 1% for a step of training.
 - `publish --pack` also keeps a [coded copy](../docs/reference/stores.md) in the store, from which loads of BF16 read a third less.
 

@@ -92,7 +92,7 @@ Rare cases and exact figures that [the manual](../docs/guides/operating.md) leav
 
 A name or selector that matches no node makes it exit with 1, with `--detach` too. The rollout still waits for any that joins.
 
-`prefetch` exits with 0 only when every running target has the version, or [the share that you ask for](../docs/guides/large-fleets.md#when-most-nodes-are-enough). It counts only copies that are there now; deleted files are noticed within about 5 s.
+`prefetch` exits with 0 only when every running target has the version, or [the share that you ask for](../docs/guides/operating.md#when-a-fleet-command-succeeds). It counts only copies that are there now; deleted files are noticed within about 5 s.
 It names the absent ones, which stage it when they return. If a registered target does not answer, or one cannot hear etcd, `prefetch` waits a minute, names it, and exits with 1. While etcd itself is in trouble, it keeps waiting and says why.
 
 Newer rollouts may evict what is staged. In memory, so may a reader that has no other room. An agent stages a rollout once, so run `prefetch` again. [Declare](../docs/guides/operating.md#keeping-models-warm) or pin a version that must stay.

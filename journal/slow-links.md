@@ -121,7 +121,7 @@ and ON WIRE is what those from peers and storage took on the network: less, wher
 | `waiting for storage, which --max-storage-rate holds back` | that cap is the limit |
 | `waiting for storage to answer` | one of its reads has been under way for over 3 s |
 | `waiting for storage, which is failing` | its reads of storage fail and are being tried again; its log has the cause |
-| `waiting for other nodes, because storage fails this one` | its own storage is [denied, empty or wrong](../docs/reference/stores.md#when-storage-fails-one-node), so it needs its peers |
+| `waiting for other nodes, because storage fails this one` | its own storage is [denied, empty or wrong](../docs/reference/stores.md#when-storage-fails), so it needs its peers |
 | `waiting for its planner to name a source` | it has no upstream and no leave to read storage, as for a moment after a planner has changed |
 
 `--storage-readers` (32) is how many nodes in the fleet read storage at once. While hundreds of loads are starting,
@@ -166,5 +166,5 @@ Three warnings deserve a look:
 | `received_bytes_total` | Its `source` is `domain`, `fleet` or `storage`. A fleet should take about one copy from storage. |
 | `wire_received_bytes_total`, `wire_sent_bytes_total` | If weights do not shrink, the agents are short of CPU, or the links are faster than they are. |
 
-The node that judges counts [bypasses and verdicts](../docs/guides/operating.md#what-the-chains-make-of-a-node), and a domain's planner counts its rereads of storage.
-For steals, elections and secessions, `reason` is the planner's scope: `domain` or `fleet`. Steals with the reason `hedge` count [late reads that were offered to a second domain](../docs/reference/stores.md#when-storage-is-slow-to-answer).
+The node that judges counts [bypasses and verdicts](../docs/guides/troubleshooting.md#health-states), and a domain's planner counts its rereads of storage.
+For steals, elections and secessions, `reason` is the planner's scope: `domain` or `fleet`. Steals with the reason `hedge` count [late reads that were offered to a second domain](../docs/reference/stores.md#when-storage-fails).

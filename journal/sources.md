@@ -62,7 +62,7 @@ Nothing here has met the real hub or a public registry.
   a second time, for its header. The [check for an unfinished checkpoint](../docs/reference/stores.md#unfinished-checkpoints) also reads each index, and the ends of each weights file.
 - **A cold fleet then reads about one more copy**, in ranges, as it would from the store. Agents need the same
   variables and logins as `publish`, and `--sources` to use a login. An agent without them still loads, from its peers.
-- `publish` asks for one byte with no login. If that is refused, the manifest is [yours alone, and a bucket refuses it](../docs/concepts/security.md#manifests), unless you give `--manifests-guarded`.
+- `publish` asks for one byte with no login. If that is refused, the manifest is [yours alone, and a bucket refuses it](../docs/concepts/security.md#keeping-a-private-model-private), unless you give `--manifests-guarded`.
 - Each agent that reads asks the source where a file is once, and again only when the link has expired.
 - When a source answers 429, that process sends it nothing more for as long as `Retry-After` or `RateLimit` asks.
   `publish` waits for up to ten minutes at a time. An agent leaves the reading to others meanwhile.

@@ -27,7 +27,7 @@ Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves
 **Where a version goes**
 
 Only if neither tier can be cleared for it is it *spread*, with some of its files in each. One file is never split. Two file systems cannot share
-a folder, so this needs the [gate](../docs/guides/first-token.md#the-gate), which shows them as one. On a node with no gate, such a version waits for a tier
+a folder, so this needs the [gate](../docs/guides/first-token.md#the-fuse-mount), which shows them as one. On a node with no gate, such a version waits for a tier
 that is large enough, or is refused with exit 73 if there is none.
 
 - A spread version, or a part of one, needs no room for a second copy: its files in the accelerator stay there, and the rest join them. All its readers wait for that, and if it fails or the agent restarts,

@@ -56,7 +56,7 @@ Rare cases and exact figures that [the manual](../docs/concepts/registry.md) lea
 | ConfigMap `FLEET-agent-HASH` | A member. The oldest is the most senior, and is relabelled once as its domain's seat. |
 | Lease `FLEET-agent-HASH` | Its heartbeat and labels. It stays for ten minutes after the member, or longer if the sweeper changes. |
 | ConfigMap `FLEET-pulse` | The fleet's size. Whoever writes it, every 3 s, is the *sweeper*, and deletes the members whose heartbeats are 10 s late. |
-| ConfigMap `FLEET-record` | [The record](../docs/concepts/registry.md#the-record). |
+| ConfigMap `FLEET-record` | [The record](../docs/concepts/registry.md#the-desired-state). |
 | ConfigMaps `FLEET-uses-DIGIT` | When each version was last used, for `gc`. They hold about 200,000 versions. |
 
 Each agent has one watch, on its own domain, every seat, the pulse and the record. Nobody watches heartbeats. They come every 3 s up to 42 agents, and every 15 s from 197 on.

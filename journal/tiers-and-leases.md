@@ -241,7 +241,7 @@ that this node loaded, and answers to the first eight and the latest eight that 
 
 | failure | what happens |
 | --- | --- |
-| The node reboots or loses power. | Memory is refilled from disk, and each chunk is verified. What had not been synced is read back at start. Only what had not reached the disk is fetched, unless you [ask for more](../docs/concepts/tiers.md#restoring-from-peers). |
+| The node reboots or loses power. | Memory is refilled from disk, and each chunk is verified. What had not been synced is read back at start. Only what had not reached the disk is fetched, unless you [ask for more](../docs/concepts/tiers.md#after-a-failure). |
 | Chunks rot on disk. | They are fetched again. Once peers have met two, the whole copy is checked. The manifest is stored twice, and mended from the sound copy. |
 | Files on disk are deleted, or a record or its marks are spoilt. | The list of pins is put back within seconds. Each copy is checked once a minute, and by a prefetch. It is not "on disk" until its record, and what memory has of its chunks, are written again. A copy that has no record at start is kept, unless its room is needed and it is not pinned, and is listed again once its version is asked for. |
 | Copies are restored into the disk tier's folder from a backup. | Each is taken up and verified once it has not grown for 10 s. One that the tier already has whole is removed, and so is one that has no room, unless it is pinned. |
@@ -255,7 +255,7 @@ If the disk hangs, the agent waits 5 s, and then does without the disk tier unti
 
 - Loads and peers get their chunks from the network instead.
 - A prefetch to disk fails with "the disk hangs", after 20 s if it is syncing. So does one that is queued for the disk's space, after 25 s.
-- `pin`, `unpin` and `evict` fail if [the list of pins](../docs/concepts/tiers.md#the-list-of-pins) is on that disk.
+- `pin`, `unpin` and `evict` fail if [the list of pins](../docs/concepts/tiers.md#the-state-directory) is on that disk.
 - Otherwise `evict` frees memory, but fails, since a restart may undo it. Repeat it once the disk answers.
 
 A disk that hangs or fails as the agent starts stays off until it works again, and `evict` fails meanwhile.

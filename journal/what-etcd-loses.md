@@ -56,7 +56,7 @@ Likewise with none of its former secrets, it brings its copy only to the fleet t
 | etcd | `etcdctl snapshot save FILE` | Stop etcd, run `etcdctl snapshot restore FILE` with its member's flags, and start it. Or start it empty, at the same URLs. |
 | A node's `--disk-dir` | `cp -a` or `tar`, best with `--sparse`, at any time | Stop the agent, put the folder back, and start it. |
 
-Do not replace a node's state folder with a backup unless it is lost, since [its list of pins](../docs/concepts/tiers.md#the-list-of-pins) is how a restored node knows of later commands.
+Do not replace a node's state folder with a backup unless it is lost, since [its list of pins](../docs/concepts/tiers.md#the-state-directory) is how a restored node knows of later commands.
 A restored node drops the copies that were evicted since, keeps its later pins, and reads each copy through before that counts as staged.
 
 **Rollouts**

@@ -62,7 +62,7 @@ that it leaves out: if an engine needs one, as a Triton ensemble does, put a fil
   to at most 1,048,576.
 - `--upload` takes a local folder instead, and first copies its files into a new folder under `chainload-uploads/` in the store.
   It refuses a link that is not excluded. It is meant for [compile caches](../docs/guides/first-token.md#compile-caches). In a directory store, a copy is no more open
-  than its original, or than PATH or a subfolder that hid it. So agents of another user cannot read what came from a private folder, such as `mktemp -d` makes. A bucket has no modes, so it takes such files only with [`--uploads-guarded`](../docs/concepts/security.md#uploads).
+  than its original, or than PATH or a subfolder that hid it. So agents of another user cannot read what came from a private folder, such as `mktemp -d` makes. A bucket has no modes, so it takes such files only with [`--uploads-guarded`](../docs/concepts/security.md#keeping-a-private-model-private).
 - The manifest repeats each safetensors header, up to 32 MiB in all, so `publish` reads the chunks that hold one twice. Such a manifest
   is in format 2. Manifests in format 1 still load, but publishing their files again gives a new version.
 - Symlinks are followed as long as they lead to files inside the store, so a Hugging Face snapshot publishes as it is
@@ -78,7 +78,7 @@ that it leaves out: if an engine needs one, as a Triton ensemble does, put a fil
   upload twice, and so a folder in tmpfs. An interrupted `publish` leaves at
   most a manifest, notes and markers that no record names, and with `--upload` what it had copied, which you can delete.
 - With more than 8 MiB to read, `publish` first tries a write. It then waits up to five minutes for a store or a source that fails, and says so.
-- In a directory, new entries and uploads get your umask, or [are as private as the files](../docs/concepts/security.md#manifests), and agents must be able to read them. An entry that `publish` or `tag` replaces keeps the readers that it had.
+- In a directory, new entries and uploads get your umask, or [are as private as the files](../docs/concepts/security.md#keeping-a-private-model-private), and agents must be able to read them. An entry that `publish` or `tag` replaces keeps the readers that it had.
   An ACL names those whom its owner and group leave out. If they cannot be kept, the command exits with 77, and the old entry stays.
   Where there are no POSIX ACLs, the old group stays instead of yours, with a warning.
 - A mount must be able to rename a file, and must keep what it has synced. rclone's can lose a tag with `--vfs-write-back=0s`.
