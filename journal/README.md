@@ -151,6 +151,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [gc-after-a-kill-or-restart](gc-after-a-kill-or-restart.md): What `gc` lists, and what a kill or restart leaves.
 - [leases-by-ancestry](leases-by-ancestry.md): A keeper is the command's parent, so no lease rests on a search.
 - [holding-the-device](holding-the-device.md): A reader holds the gate's device, so no call fails when that dies.
+- [volumes-wait](volumes-wait.md): A container cannot hold that device, so a volume starts early only if it asks to.
 - [immutable-from-the-first-reader](immutable-from-the-first-reader.md): A wrong byte is prevented, and not found afterwards.
 - [real-room](real-room.md): The disk tier goes by its file system's room.
 - [verified-names](verified-names.md): A name is verified once, before its load is admitted.

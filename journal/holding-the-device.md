@@ -73,6 +73,7 @@ At first a reader took the device from the gate with `pidfd_getfd`, as only root
 
 **Left.** A container inherits nothing, so its calls fail if its guard and the plug-in are both killed with the gate.
 That takes two events. The guard is in the cgroup of the volume's own pod, which neither the deletion of our pods nor an OOM kill of their cgroups reaches.
+So a volume now [starts early only if it asks to](volumes-wait.md).
 A Rust client that is `checking_itself` holds no device, since nothing would end its waits, and must ask `check` before it trusts what it saw.
 A program that passes only the lease's descriptor to a child must outlive that child. A process with no lease has no promise, though one that is inside a dead gate is still killed.
 

@@ -14,6 +14,7 @@ use crate::grpc::messages::{Publish, READ_ONLY_MANY};
 /// Begins the attributes that the kubelet adds. It overwrites any that a pod has given.
 const KUBELETS: &str = "csi.storage.k8s.io/";
 const WHOLE_REPLICA: &str = "wholeReplica";
+const EARLY: &str = "early";
 /// More than a name and a digest take.
 const MOST_MODEL_BYTES: usize = 512;
 
@@ -28,6 +29,12 @@ pub struct Request {
     /// The pod does not say `readOnly`, so a container's runtime may make our mount writable again.
     #[serde(default)]
     pub may_be_writable: bool,
+    // The engine boots while the weights arrive, which hides the shorter of the two. Off, since a container inherits
+    // no descriptor: if root kills the gate, the volume's guard and this plug-in together, a call fails before the
+    // container is ended. Turn it on for a server that is slow to boot. See journal/volumes-wait.md.
+    /// Whether it may be shown through a gate.
+    #[serde(default)]
+    pub early: bool,
     /// Whether no other pod must have the same version.
     #[serde(skip)]
     is_whole_replica: bool,
@@ -65,17 +72,18 @@ impl Request {
         }
         let wanted = model_of(&asked).map_err(Status::invalid_argument)?;
         let part = part_of(&asked, &wanted).map_err(Status::invalid_argument)?;
-        let is_whole_replica = attributes
-            .get(WHOLE_REPLICA)
-            .map_or(Ok(false), |it| it.parse())
-            .map_err(|_| Status::invalid_argument(r#"`wholeReplica` is "true" or "false""#))?;
+        let switch = |key: &str| {
+            let value = attributes.get(key).map_or(Ok(false), |it| it.parse());
+            value.map_err(|_| Status::invalid_argument(format!(r#"`{key}` is "true" or "false""#)))
+        };
         Ok(Self {
             target: asked.target_path.into(),
             pod,
             wanted,
             part,
             may_be_writable: !asked.readonly,
-            is_whole_replica,
+            early: switch(EARLY)?,
+            is_whole_replica: switch(WHOLE_REPLICA)?,
         })
     }
 
@@ -103,12 +111,11 @@ impl Request {
 
 fn model_of(asked: &Publish) -> Result<String, String> {
     let attributes = &asked.volume_context;
-    if let Some(key) = attributes
-        .keys()
-        .find(|&key| !["model", "only", WHOLE_REPLICA].contains(&key.as_str()) && !key.starts_with(KUBELETS))
-    {
+    if let Some(key) = attributes.keys().find(|&key| {
+        !["model", "only", EARLY, WHOLE_REPLICA].contains(&key.as_str()) && !key.starts_with(KUBELETS)
+    }) {
         return Err(format!(
-            "unknown attribute `{key:.64}`; a volume takes `model`, `only` and `wholeReplica`"
+            "unknown attribute `{key:.64}`; a volume takes `model`, `only`, `early` and `wholeReplica`"
         ));
     }
     let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
@@ -185,6 +192,7 @@ mod tests {
             (inline(&[tag, ("only", "*.json")]), "parts of two versions"),
             (inline(&[("model", "m@0123456789ab"), ("only", "[")]), "not a pattern"),
             (inline(&[tag, (WHOLE_REPLICA, "yes")]), r#""true" or "false""#),
+            (inline(&[tag, (EARLY, "1")]), r#"`early` is "true" or "false""#),
             (inline(&[]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", "m")]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", &long)]), "NAME@DIGEST or NAME:TAG"),

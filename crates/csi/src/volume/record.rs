@@ -111,5 +111,6 @@ fn a_record_of_an_earlier_release_opens() {
     });
     fs::write(folder.path().join("a.json"), written.to_string()).unwrap();
     written["request"]["may_be_writable"] = false.into();
+    written["request"]["early"] = false.into();
     assert_eq!(serde_json::to_value(Record::all_in(folder.path()).unwrap()).unwrap()[0], written);
 }

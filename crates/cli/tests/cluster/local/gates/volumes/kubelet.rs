@@ -27,6 +27,8 @@ pub struct Kubelet {
     pub rig: Rig,
     pub only: Option<&'static str>,
     pub is_whole_replica: bool,
+    /// Unlike a real pod's, these volumes ask for that unless a test says otherwise.
+    pub is_early: bool,
     /// The volume is `ReadOnlyMany`, and its pod does not say `readOnly`.
     pub is_as_under_kserve: bool,
     api_server: String,
@@ -57,6 +59,7 @@ impl Kubelet {
             plugin: None,
             only: None,
             is_whole_replica: false,
+            is_early: true,
             is_as_under_kserve: false,
             rig: Rig::on(host, flags)?,
             api_server,
@@ -115,6 +118,7 @@ impl Kubelet {
                 .chain([("model".into(), model.into())])
                 .chain(self.only.map(|it| ("only".into(), it.into())))
                 .chain(self.is_whole_replica.then(|| ("wholeReplica".into(), "true".into())))
+                .chain(self.is_early.then(|| ("early".into(), "true".into())))
                 .collect(),
         };
         self.call("NodePublishVolume", asked, deadline)

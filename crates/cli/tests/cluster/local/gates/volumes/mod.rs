@@ -1,5 +1,6 @@
 //! `chainload csi`, with a real agent and real mounts. `scripts/test-kubernetes` tries it on a real kubelet.
 
+mod defaults;
 mod kubelet;
 mod neighbours;
 mod parts;

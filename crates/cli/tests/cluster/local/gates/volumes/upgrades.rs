@@ -12,6 +12,8 @@ fn a_volume_of_a_release_carries_over_under_its_container() -> Result<()> {
         (node.plugin, node.rig.agent, node.rig.host.binary) = (None, None, File::open(binary)?);
         node.rig.start_agent().and_then(|()| node.replace_plugin())
     };
+    // Until 0.4.0 every volume started early, and none could say so.
+    node.is_early = false;
     // No release starts on a tier that this build has had.
     node.rig.agent = None;
     fs::remove_dir_all(node.rig.host.path("home/ram"))?;
