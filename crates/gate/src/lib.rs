@@ -17,7 +17,7 @@ mod mount_table;
 mod order;
 mod service;
 
-pub use agent::{Gate, Hold};
+pub use agent::{Gate, Gated, Hold, Repair, Subject, TendedGate};
 pub use bind::Bind;
 pub use chainload_paths::ending::Stopped;
 pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};

@@ -79,6 +79,12 @@ pub struct PlannedFile {
 }
 
 impl Place {
+    /// Whether any file is bound in its gate.
+    pub fn has_binds(&self) -> bool {
+        let inside = format!("/{GATES}/{}/{MODEL}/", self.name);
+        std::fs::read("/proc/self/mountinfo").is_ok_and(|it| String::from_utf8_lossy(&it).contains(&inside))
+    }
+
     pub fn mount_point(&self) -> PathBuf {
         self.root.join(GATES).join(&self.name)
     }

@@ -18,7 +18,7 @@ use super::{
     early::Early,
     files::{self, open_for_writing, remove_tree, unless_shortage},
     folders::Folders,
-    gate::{ReplicaGate, remove_mount_point},
+    gate::{ReplicaGate, Shown, remove_mount_point},
     part_links::PartLinks,
     root::{TierPath, parse_replica_name},
     stable_path::{StablePath, View, remove_link_to},
@@ -60,7 +60,13 @@ impl PartFolder {
             part.key().map_or_else(|| folders.home().clone(), |key| folders.home().root().join(name(key)));
         Self {
             early: Early::new(&dir),
-            gate: ReplicaGate::new(gate, contents.clone(), folders.clone(), part.clone(), dir.clone()),
+            gate: Shown {
+                contents: contents.clone(),
+                folders: folders.clone(),
+                part: part.clone(),
+                dir: dir.clone(),
+            }
+            .through(gate),
             links: (!part.is_whole())
                 .then(|| PartLinks::new(contents.clone(), folders.clone(), part.clone(), &dir)),
             sealed: Mutex::default(),

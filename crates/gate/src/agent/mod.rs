@@ -2,6 +2,7 @@
 
 mod caller;
 mod hold;
+mod tended;
 
 use std::{
     fs::File,
@@ -15,6 +16,8 @@ use caller::Caller;
 pub use hold::Hold;
 use parking_lot::RwLock;
 use rustix::thread::{CapabilitySet, capabilities};
+use tended::patiently;
+pub use tended::{Gated, Repair, Subject, TendedGate};
 
 use crate::{
     Place, Plan,
@@ -110,9 +113,22 @@ impl Gate {
         self.order(&Order::EndStranded { place, unmounts })
     }
 
-    /// Blocks while any [`Self::end_stranded`] is under way.
-    pub fn await_searches(&self) {
-        drop(self.searches.write());
+    /// Blocks, but not for long. Ends the place's gate, and tells whether that has left. One that has only unmounted itself
+    /// has left too, and ends when its folder goes.
+    pub fn see_off(&self, place: &Place) -> bool {
+        match Hold::has_a_trace(place) {
+            true if Hold::lives(place) => _ = self.clear(place.clone()),
+            // A dead one keeps the files that were open in it until the last process has left it.
+            true => {
+                _ = self.end_stranded(place.clone(), true);
+                drop(self.searches.write());
+            }
+            false => {}
+        }
+        _ = patiently(
+            || if Hold::hasten_end(place) { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) },
+        );
+        !(Hold::has_a_trace(place) && Hold::lives(place))
     }
 
     /// Blocks. Sets or clears the immutable flag of one of the agent's files or folders, with the privileges of
