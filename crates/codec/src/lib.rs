@@ -10,6 +10,7 @@
 mod ahead;
 mod block;
 mod cascade;
+mod dispatch;
 mod layout;
 mod quick;
 mod ranking;
@@ -17,7 +18,7 @@ mod simd;
 pub mod synthetic;
 
 pub use block::is_quick;
-pub use simd::{Codec, available, best};
+pub use dispatch::{Codec, available, best};
 
 /// Blocks are coded independently. This many bytes, and their planes, stay in a core's own cache.
 pub const BLOCK_BYTES: usize = 64 << 10;
