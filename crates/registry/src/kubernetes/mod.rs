@@ -8,33 +8,23 @@
 //! ConfigMap FLEET-uses-DIGIT    a sixteenth of the times of use
 //! ```
 
+mod driver;
 mod entry;
 mod session;
 mod sweep;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    error::Error,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{error::Error, path::PathBuf, time::Duration};
 
-use async_trait::async_trait;
 use chainload_model::Digest;
-use futures::future::try_join_all;
 use k8s_openapi::api::{coordination::v1::Lease, core::v1::ConfigMap};
 use kube::{
     Api, Client, Config,
-    api::{DeleteParams, ListParams, ObjectMeta, PostParams},
+    api::{ListParams, ObjectMeta, PostParams},
     config::Kubeconfig,
 };
 use tokio::time::timeout;
 
-use crate::{
-    Peer, RegistryError, Roster,
-    driver::{Driver, Stored},
-    publisher::Reporter,
-};
+use crate::{Peer, RegistryError, driver::Stored};
 
 /// For one request. A heartbeat that is lost leaves time for another.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -141,68 +131,6 @@ impl Kubernetes {
         let watched = ListParams::default().labels(&format!("{ours},{AUDIENCE}")).fields(&but_record);
         let maps = ask(self.maps.list(&watched)).await?.items;
         Ok((maps, ask(self.leases.list(&ListParams::default().labels(&ours))).await?.items))
-    }
-
-    fn shard(&self, name: &str) -> String {
-        self.name(&format!("uses-{}", &hash(name)[..1]))
-    }
-}
-
-#[async_trait]
-impl Driver for Kubernetes {
-    fn addresses(&self) -> Vec<String> {
-        vec![self.address.clone()]
-    }
-
-    async fn take_part(&self, me: &Peer, reporter: &Reporter) {
-        session::run(self, me, reporter).await
-    }
-
-    async fn leave(&self) {
-        _ = ask(self.maps.delete_opt(&self.own, &DeleteParams::default())).await;
-    }
-
-    async fn roster(&self, _: &Reporter) -> Result<Roster> {
-        let (maps, leases) = self.list_fleet().await?;
-        let mut entries = Vec::from_iter(maps.iter().filter_map(entry::Entry::of));
-        entries.sort();
-        let labels: std::collections::HashMap<_, _> = leases.iter().filter_map(entry::card_in).collect();
-        let (registered, absent) = (entries.into_iter().map(|it| it.peer).collect(), labels.keys().cloned());
-        Ok(Roster { registered, absent: absent.collect(), labels, ..Roster::default() })
-    }
-
-    async fn read(&self) -> Result<Stored> {
-        Ok(ask(self.maps.get_opt(&self.name(RECORD))).await?.as_ref().map(stored_in).unwrap_or_default())
-    }
-
-    async fn swap(&self, revision: &str, text: String) -> Result<bool> {
-        self.put(&self.map(&self.name(RECORD), EVERYONE, revision, text)).await
-    }
-
-    async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>> {
-        let shards = BTreeSet::from_iter(names.iter().map(|it| self.shard(it)));
-        let found = try_join_all(shards.iter().map(|it| ask(self.maps.get_opt(it)))).await?;
-        let times = BTreeMap::from_iter(found.into_iter().filter_map(|it| it?.data).flatten());
-        Ok(names.iter().map(|it| times.get(it)?.parse().ok()).collect())
-    }
-
-    async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<()> {
-        let shard = self.shard(name);
-        loop {
-            let empty = ConfigMap { metadata: self.metadata(&shard, None), ..Default::default() };
-            let mut map = ask(self.maps.get_opt(&shard)).await?.unwrap_or(empty);
-            let before = map.data.get_or_insert_default().insert(name.into(), time.to_string());
-            if before.is_some_and(|it| it.parse().is_ok_and(|it: f64| it >= enough)) || self.put(&map).await?
-            {
-                return Ok(());
-            }
-        }
-    }
-
-    async fn check_may_write(&self) -> Result<()> {
-        let params = PostParams { dry_run: true, ..Default::default() };
-        let probe = self.map(&self.name("probe"), EVERYONE, "", String::new());
-        ask(self.maps.create(&params, &probe)).await.map(drop)
     }
 }
 
