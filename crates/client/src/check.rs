@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::{
     Error,
     early::gate::{Place, Watch},
 };
+
+/// How often a lease is checked, by whoever ends its reader. A check is a few system calls.
+pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
 
 const MOST_CAUSE_BYTES: usize = 4096;
 

@@ -4,23 +4,23 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, ErrorKind, Write},
     num::NonZero,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     thread,
 };
 
 use chainload_model::{ChunkId, Digest, Manifest, Part, VerifiedChunk};
-use chainload_paths::record::{MAGIC, RECORD, RECORD_OF_PARTS};
+use chainload_paths::{
+    file_time,
+    record::{MAGIC, RECORD, RECORD_OF_PARTS},
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    Lease, ModelRef, Selection, Tier,
-    early::{
-        files::names_in,
-        gate::{has_arrived, look_at, target_in_a_gate},
-    },
-    last_look::seems_changed,
+    ModelRef, Selection, Tier,
+    early::gate::{has_arrived, look_at, target_in_a_gate},
+    folder::names_in,
 };
 
 /// Each thread holds one chunk, and this is the largest that there is.
@@ -63,30 +63,6 @@ fn serve(mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
     writeln!(output, "{}", json!(verdict))
 }
 
-impl Lease {
-    /// Whether the directory holds just the files that it should, with the version's bytes. It needs no agent, and
-    /// every core until `is_wanted` says no. Files that a gate still holds back are left to the gate.
-    pub fn proves_sound(&self, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
-        let leased = self.leased();
-        let Some((manifest, part)) = leased.contents() else { return false };
-        let files = part.files().to_vec();
-        let mut names = names_in(self.path()).unwrap_or_default();
-        names.sort();
-        // One may have been written while the others were hashed. A gate's times never change.
-        let is_gated = target_in_a_gate(self.path()).is_some();
-        let is_untouched = |file: PathBuf| is_gated || file.is_file() && !seems_changed(&file, &leased.model);
-        names.iter().eq(files.iter().map(|&file| &manifest.files()[file].path))
-            && leased.hash_files(&manifest, files, is_wanted) == Verdict::Sound
-            && names.iter().map(|name| self.path().join(name)).all(is_untouched)
-            && self.check().is_ok()
-    }
-
-    pub(crate) fn leased(&self) -> Leased {
-        let (model, part) = (self.last_look.model.clone(), self.last_look.part.clone());
-        Leased { model, part, path: self.path().into(), lease: self.lock_path.clone() }
-    }
-}
-
 impl Leased {
     /// All the files that have arrived, on every core.
     pub fn hash(&self) -> Verdict {
@@ -96,6 +72,20 @@ impl Leased {
             true => self.hash_files(&manifest, part.files().into(), &|| true),
             false => Verdict::Unknown,
         }
+    }
+
+    /// See [`Lease::proves_sound`](crate::Lease::proves_sound).
+    pub fn proves_sound(&self, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
+        let Some((manifest, part)) = self.contents() else { return false };
+        let files = part.files().to_vec();
+        let mut names = names_in(&self.path).unwrap_or_default();
+        names.sort();
+        // One may have been written while the others were hashed. A gate's times never change.
+        let is_gated = target_in_a_gate(&self.path).is_some();
+        let is_untouched = |file: PathBuf| is_gated || file.is_file() && !seems_changed(&file, &self.model);
+        names.iter().eq(files.iter().map(|&file| &manifest.files()[file].path))
+            && self.hash_files(&manifest, files, is_wanted) == Verdict::Sound
+            && names.iter().map(|name| self.path.join(name)).all(is_untouched)
     }
 
     /// The manifest, from the record of a copy in the lease's tier, and what the lease has of it.
@@ -174,4 +164,10 @@ impl Leased {
         });
         worst.unwrap_or(Verdict::Sound).max(sizes())
     }
+}
+
+/// A reader that has dropped its privileges may no longer be able to tell.
+pub(crate) fn seems_changed(file: &Path, model: &ModelRef) -> bool {
+    let time = file_time(&model.digest.to_string());
+    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != time)
 }

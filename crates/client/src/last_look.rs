@@ -2,22 +2,16 @@
 
 use std::{
     cell::Cell,
-    fs,
-    io::ErrorKind,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use chainload_paths::file_time;
-
 use crate::{
     Client, Error, LoadOptions, ModelRef, Selection,
-    early::{
-        files::names_in,
-        gate::{look_at, target_in_a_gate},
-    },
-    hashing::{Leased, Verdict},
+    early::gate::{look_at, target_in_a_gate},
+    folder::names_in,
+    hashing::{Leased, Verdict, seems_changed},
     protocol::Showing,
 };
 
@@ -94,12 +88,6 @@ impl LastLook {
         let again = client.load(&self.model, &options, |_| _ = is_spoilt().then(|| wanted.set(None)));
         if again.is_ok() || is_spoilt() { Ok(()) } else { unverified(path) }
     }
-}
-
-/// A reader that has dropped its privileges may no longer be able to tell.
-pub(crate) fn seems_changed(file: &Path, model: &ModelRef) -> bool {
-    let time = file_time(&model.digest.to_string());
-    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != time)
 }
 
 /// `None` in a gate, which may have been stopped.

@@ -4,7 +4,6 @@ use std::{
     os::fd::{AsFd, BorrowedFd},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError, mpsc},
-    time::Duration,
 };
 
 use crate::{
@@ -12,14 +11,12 @@ use crate::{
     at_exit::AtExit,
     early::gate::{Sight, is_late},
     guard,
+    hashing::Leased,
     last_look::LastLook,
     protocol::Offer,
     ranges::Ranges,
     why_spoilt,
 };
-
-/// How often a lease is checked, by whoever ends its reader. A check is a few system calls.
-pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
 
 /// Keeps a version in memory until it is dropped, or the process ends.
 ///
@@ -113,6 +110,11 @@ impl Lease {
         &self.path
     }
 
+    /// The file that is locked, in the folder of the version's copy.
+    pub fn file(&self) -> &Path {
+        &self.lock_path
+    }
+
     /// The paths of the files in that directory.
     pub fn files(&self) -> &[String] {
         &self.last_look.files
@@ -149,6 +151,17 @@ impl Lease {
     pub fn look_last(&self) -> Result<(), Error> {
         // First too, since the agent mends the path when it is asked.
         self.check().and_then(|()| self.await_verdict()).and_then(|()| self.check())
+    }
+
+    /// Whether the directory holds just the files that it should, with the version's bytes. It needs no agent, and
+    /// every core until `is_wanted` says no. Files that a gate still holds back are left to the gate.
+    pub fn proves_sound(&self, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
+        self.leased().proves_sound(is_wanted) && self.check().is_ok()
+    }
+
+    fn leased(&self) -> Leased {
+        let (model, part) = (self.last_look.model.clone(), self.last_look.part.clone());
+        Leased { model, part, path: self.path().into(), lease: self.lock_path.clone() }
     }
 
     fn await_verdict(&self) -> Result<(), Error> {

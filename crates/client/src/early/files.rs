@@ -1,10 +1,10 @@
-use std::{collections::VecDeque, fs, io, path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
 
 use super::{
     Arriving,
     gate::{has_arrived, in_time},
 };
-use crate::{Error, protocol::Until};
+use crate::{Error, folder::names_in, protocol::Until};
 
 /// A version's files as they land, and otherwise in order of name. It ends after an error.
 pub struct Files<'a> {
@@ -40,21 +40,4 @@ impl Iterator for Files<'_> {
 
 pub(super) fn have_all_arrived(folder: &Path) -> bool {
     names_in(folder).is_ok_and(|names| names.iter().all(|name| has_arrived(&folder.join(name))))
-}
-
-pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
-    list(folder, "", &mut names).map(|()| names)
-}
-
-fn list(folder: &Path, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let name = format!("{prefix}{}", entry.file_name().display());
-        match entry.file_type()?.is_dir() {
-            true => list(&entry.path(), &format!("{name}/"), names)?,
-            false => names.push(name),
-        }
-    }
-    Ok(())
 }

@@ -5,7 +5,7 @@
 
 mod announcement;
 pub mod device;
-pub(crate) mod files;
+mod files;
 pub(crate) mod gate;
 mod sealed;
 
