@@ -5,7 +5,7 @@ use std::{fs::File, io::Read, os::unix::fs::MetadataExt, path::Path, time::Syste
 
 use chainload_model::{Attributes, Digest, FileEntry, Manifest};
 
-use crate::{Store, StoreError, backend::OWN_FOLDER};
+use crate::{Store, StoreError, layout::attributes_path};
 
 const MAX_BYTES: usize = 3 * Manifest::MAX_PATH_BYTES;
 
@@ -68,8 +68,4 @@ fn is_program(path: &Path) -> bool {
     path.extension().is_none_or(|it| it != "so")
         && File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
         && matches!(&start, b"\x7fELF" | [b'#', b'!', ..])
-}
-
-pub fn attributes_path(version: Digest) -> String {
-    format!("{OWN_FOLDER}/attributes/{version}")
 }

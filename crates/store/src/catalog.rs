@@ -5,7 +5,8 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, OWN_FOLDER, parse_path},
+    backend::Backend,
+    layout::{OWN_FOLDER, manifest_path, parse_path},
     retry::retrying,
 };
 
@@ -136,24 +137,6 @@ where
         all.extend(more);
     }
     Ok(all)
-}
-
-pub fn manifest_path(digest: Digest) -> String {
-    format!("{OWN_FOLDER}/manifests/{digest}")
-}
-
-/// The manifest of the version whose folders or files the entry at `path` names.
-pub fn manifest_behind(path: &str) -> Option<String> {
-    let digest = match path.strip_prefix(OWN_FOLDER)?.strip_prefix('/')?.split_once('/')? {
-        ("attributes", name) => name,
-        ("versions", name) => name.split_once('@')?.1,
-        _ => return None,
-    };
-    digest.split('.').next()?.parse().ok().map(manifest_path)
-}
-
-pub fn describes_files(path: &str) -> bool {
-    path.starts_with(&format!("{OWN_FOLDER}/manifests/")) || manifest_behind(path).is_some()
 }
 
 pub fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Store, StoreError, VersionRecord, record::record_path, retry::retrying, sweep::unix_seconds};
+use crate::{Store, StoreError, VersionRecord, layout::record_path, retry::retrying, sweep::unix_seconds};
 
 const PUBLISHED: &str = "published";
 const RESTORED: &str = "restored";

@@ -5,12 +5,7 @@ use std::{collections::BTreeMap, fs, io, os::unix::fs::MetadataExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
-use crate::{
-    Store, StoreError,
-    backend::{Backend, parse_path},
-    blocking,
-    retry::retrying,
-};
+use crate::{Store, StoreError, backend::Backend, blocking, layout::parse_path, retry::retrying};
 
 const FILES_AT_ONCE: usize = 32;
 

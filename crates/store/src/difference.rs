@@ -7,7 +7,7 @@ use chainload_delta::Cipher;
 use chainload_model::{ChunkId, DifferenceName, Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Location, Store, StoreError, VersionRecord, backend::OWN_FOLDER};
+use crate::{Location, Store, StoreError, VersionRecord, layout::OWN_FOLDER};
 
 /// Every node with a base reads the index, and each step adds 400 bytes to that.
 pub const MAX_STEPS: usize = 8;

@@ -11,10 +11,11 @@ use serde::Serialize;
 
 use crate::{
     Store, StoreError, Tag, VersionRecord,
-    backend::{Backend, OWN_FOLDER},
+    backend::Backend,
     confirmation::Confirmation,
     gc::Mark,
-    record::{is_note, record_path},
+    layout::{OWN_FOLDER, record_path},
+    location::is_note,
     retry::retrying,
     sweep::{LIFE_SECONDS, unix_seconds},
 };

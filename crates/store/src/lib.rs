@@ -32,6 +32,9 @@ mod difference;
 mod error;
 mod gc;
 mod inventory;
+mod layout;
+mod locate;
+mod location;
 mod lookup;
 mod moves;
 mod origins;
@@ -58,19 +61,21 @@ pub use difference::Difference;
 pub use error::StoreError;
 pub use gc::{Fate, Policy, Reason, Unneeded, Verdict};
 pub use inventory::{Catalog, PublishedVersion};
+pub use layout::{DEFAULT_CHUNK_BYTES, is_source};
+pub use location::Location;
 use object_store::ObjectStore;
 pub use pack::{PackIndex, Unpacker, pack_chunk};
-pub use publish::{DEFAULT_CHUNK_BYTES, Guarded};
-pub use record::{Location, VersionRecord};
+pub use record::VersionRecord;
 pub use retry::{Job, retrying};
 pub use run::Run;
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
-pub use source::{Claimed, is_source, path_in_variable};
+pub use source::{Claimed, path_in_variable};
 pub use tags::{Tag, TagMove};
 
 use crate::{
-    backend::{Backend, credentials::Credential, directory::Directory, parse_path, remote::Remote},
+    backend::{Backend, credentials::Credential, directory::Directory, remote::Remote},
+    layout::parse_path,
     source::Sources,
     threads::blocking,
 };
@@ -81,6 +86,14 @@ pub struct Store {
     sources: Sources,
     allows_incomplete: bool,
     guarded: Guarded,
+}
+
+/// The folders whose readers may all read the model, by the operator's word.
+#[derive(Clone, Copy, Default)]
+pub struct Guarded {
+    pub manifests: bool,
+    pub packs: bool,
+    pub uploads: bool,
 }
 
 impl Store {

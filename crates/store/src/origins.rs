@@ -9,17 +9,15 @@ use chainload_model::{Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Store, StoreError,
-    backend::OWN_FOLDER,
-    is_source,
+    Store, StoreError, is_source,
+    layout::{OWN_FOLDER, record_path},
     moves::{
         Moves,
         format::{Move, Value},
         series::Series,
     },
-    record::record_path,
     retry::retrying,
-    source::canonical,
+    source::canonical::canonical,
 };
 
 const ORIGINS_AT_ONCE: usize = 16;

@@ -9,7 +9,7 @@ use crate::{
     Store, StoreError, VersionRecord,
     confirmation::Confirmation,
     gc::Mark,
-    record::record_path,
+    layout::record_path,
     retry::retrying,
     sweep::{Lookout, unix_seconds},
     turn::Turn,

@@ -11,7 +11,7 @@ use std::{
 use glob::Pattern;
 use parking_lot::Mutex;
 
-use crate::{StoreError, backend::OWN_FOLDER};
+use crate::{StoreError, layout::OWN_FOLDER};
 
 /// What downloaders leave beside a model, which differs from one download to the next; and what is never taken.
 const LEFTOVERS: [&str; 4] = [".cache", ".git", OWN_FOLDER, DELETED];

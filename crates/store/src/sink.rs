@@ -4,11 +4,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use crate::{
-    Run, Store, StoreError, Unpacker,
-    backend::{Backend, parse_path},
-    is_source,
-};
+use crate::{Run, Store, StoreError, Unpacker, backend::Backend, is_source, layout::parse_path};
 
 /// Where one chunk lies.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -17,9 +17,9 @@ use parking_lot::Mutex;
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, OWN_FOLDER, replace},
+    backend::{Backend, replace},
     blocking,
-    publish::{doomed_upload, upload_began},
+    layout::{OWN_FOLDER, upload_began},
     retry::retrying,
 };
 
@@ -253,4 +253,8 @@ fn marks_of(path: &str) -> [[u8; 8]; 2] {
 
 fn path(name: &str) -> String {
     format!("{OWN_FOLDER}/sweeps/{name}")
+}
+
+pub fn doomed_upload(path: &str) -> StoreError {
+    StoreError::Invalid(format!("{path} is an upload that gc has begun to free; publish a copy of it"))
 }

@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 use chainload_model::ModelRef;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use crate::{Store, StoreError, backend::OWN_FOLDER, record::record_path};
+use crate::{
+    Store, StoreError,
+    layout::{OWN_FOLDER, record_path},
+};
 
 /// Two notes share a whole trail once in 16 million times.
 const DEPTH: usize = 12;

@@ -12,7 +12,8 @@ use object_store::{
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, deletion::can_match, parse_path},
+    backend::{Backend, deletion::can_match},
+    layout::parse_path,
 };
 
 pub struct Turn<'a> {

@@ -7,6 +7,9 @@ use std::{
 };
 
 pub const MAX_BYTES: usize = 64 << 10;
+/// The attribute that holds a file's POSIX ACL.
+pub const ACL: &str = "system.posix_acl_access";
+pub const NFS4_ACL: &str = "system.nfs4_acl";
 const VERSION: u32 = 2;
 const OWNER: u16 = 0x01;
 const USER: u16 = 0x02;
@@ -113,6 +116,11 @@ pub fn left_out(doors: &BTreeSet<BTreeSet<Reader>>, admitted: &BTreeSet<Reader>)
 
 fn is_masked(&(kind, _): &Reader) -> bool {
     matches!(kind, USER | OWN_GROUP | GROUP)
+}
+
+pub fn attribute(get: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> Option<Vec<u8>> {
+    let mut room = vec![0; MAX_BYTES];
+    get(&mut room).ok().map(|len| room[..len].to_vec())
 }
 
 #[test]

@@ -18,14 +18,16 @@ use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
 use rustix::fs::{Mode, OFlags};
 
 use super::{
-    OWN_FOLDER,
     fresh::refresh,
     inside::{open_inside, real_root},
     modes::Access,
     mount::{Mount, STALL_TIMEOUT},
     replace::{remove_drafts, replace, replace_with, share},
 };
-use crate::{ManifestBuffer, StoreError, blocking};
+use crate::{
+    ManifestBuffer, StoreError, blocking,
+    layout::{OWN_FOLDER, describes_files, manifest_behind},
+};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
@@ -160,7 +162,7 @@ impl Directory {
                 let path = self.root.display().to_string();
                 Err(StoreError::Unavailable { path, cause: "it is empty; check the mount".into() })
             }
-            Err(StoreError::Denied { path, cause }) if crate::catalog::describes_files(&path) => {
+            Err(StoreError::Denied { path, cause }) if describes_files(&path) => {
                 let advice = "it is for those who could read the model's files when they were published; to let \
                     more in, its publisher opens those or gives --manifests-guarded, and publishes again";
                 Err(StoreError::Denied { path, cause: format!("{cause}; {advice}") })
@@ -207,7 +209,7 @@ impl Directory {
     /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
     pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
         let (place, forerunner) = (path.clone(), forerunner.clone());
-        let manifest = crate::catalog::manifest_behind(forerunner.as_ref());
+        let manifest = manifest_behind(forerunner.as_ref());
         self.write_by(path, move |root| {
             let manifest = manifest.map(|it| root.join(it));
             replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()), manifest.as_deref())

@@ -13,19 +13,16 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use rustix::{
-    fs::{AtFlags, CWD, StatxFlags, statx},
-    io::Errno,
-};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
-    ListedFile,
     directory::Directory,
     fresh::refresh,
     inside::{Unfit, open_inside},
-    parse_path,
+    listed::ListedFile,
+    replace::sync,
 };
-use crate::{Selection, StoreError, blocking};
+use crate::{Selection, StoreError, blocking, layout::parse_path};
 
 const SYNCS_IN_FLIGHT: usize = 16;
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
@@ -184,14 +181,6 @@ fn describe(root: &path::Path, place: &path::Path) -> Result<ListedFile, StoreEr
         return Err(failed(io::Error::other(Unfit::Kind)));
     }
     Ok(ListedFile { path: path.into(), target, size: meta.len(), stamp: stamp(&meta), inode: meta.ino() })
-}
-
-pub(super) fn sync(opened: io::Result<impl std::os::fd::AsFd>) -> io::Result<()> {
-    match rustix::fs::fsync(opened?) {
-        // A file system that has nothing to sync. EROFS is not that: it comes from one that has failed.
-        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(()),
-        outcome => Ok(outcome?),
-    }
 }
 
 fn utf8(path: &path::Path) -> Result<&str, StoreError> {

@@ -10,11 +10,7 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{
-    ACL, NFS4_ACL,
-    acl::{Acl, left_out},
-    replace::attribute,
-};
+use super::acl::{ACL, Acl, NFS4_ACL, attribute, left_out};
 
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;

@@ -15,7 +15,7 @@ use std::{
 use chainload_watchdog::{Helper, Watchdog};
 use tokio::sync::Semaphore;
 
-use crate::{backend::OWN_FOLDER, blocking};
+use crate::{blocking, layout::OWN_FOLDER};
 
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;

@@ -14,14 +14,16 @@ use object_store::{
 use url::Url;
 
 use super::{
-    ListedFile, OWN_FOLDER,
     bucket::{self, Client, Connect, Outcome},
     credentials::Credential,
-    parse_path,
+    listed::ListedFile,
     requests::{Server, TimedByCaller, UNKNOWN_LENGTH, one_attempt, web_options},
     stall::StallTimeout,
 };
-use crate::{ManifestBuffer, StoreError};
+use crate::{
+    ManifestBuffer, StoreError,
+    layout::{OWN_FOLDER, parse_path},
+};
 
 const HEADS_IN_FLIGHT: usize = 16;
 /// When a lookup is sent, for as long as it has no answer. The second is over twice a slow bucket's usual wait.

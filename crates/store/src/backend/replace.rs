@@ -11,11 +11,13 @@ use std::{
 };
 
 use object_store::PutPayload;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
+use rustix::{
+    fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr},
+    io::Errno,
+};
 
 use super::{
-    ACL, NFS4_ACL,
-    acl::{self, Acl},
+    acl::{ACL, Acl, NFS4_ACL, attribute},
     modes::Access,
 };
 
@@ -117,7 +119,7 @@ fn explain(error: io::Error) -> io::Error {
 
 fn fill(mut draft: File, bytes: &PutPayload) -> io::Result<()> {
     bytes.iter().try_for_each(|piece| draft.write_all(piece))?;
-    super::folder::sync(Ok(&draft))?;
+    sync(Ok(&draft))?;
     // Some mounts send the bytes only now. Dropping the file, or a clone of it, would hide their error.
     Ok(nix::unistd::close(draft)?)
 }
@@ -178,11 +180,6 @@ fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     if are_kept { Ok(()) } else { Err(locks_out()) }
 }
 
-pub fn attribute(get: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> Option<Vec<u8>> {
-    let mut room = vec![0; acl::MAX_BYTES];
-    get(&mut room).ok().map(|len| room[..len].to_vec())
-}
-
 fn locks_out() -> io::Error {
     let cause = "its readers would be locked out, since we may set neither its owner and group nor an ACL; \
         run as its owner, or with umask 022";
@@ -200,4 +197,12 @@ fn set_mode(file: &File, mode: u32) -> io::Result<()> {
             format!("cannot keep its readers, as chmod failed: {error}; try umask 022"),
         )
     })
+}
+
+pub(super) fn sync(opened: io::Result<impl std::os::fd::AsFd>) -> io::Result<()> {
+    match rustix::fs::fsync(opened?) {
+        // A file system that has nothing to sync. EROFS is not that: it comes from one that has failed.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(()),
+        outcome => Ok(outcome?),
+    }
 }

@@ -7,8 +7,8 @@ use chainload_model::Digest;
 
 use crate::{
     Selection, Store, StoreError,
-    attributes::attributes_path,
-    backend::{Backend, ListedFile, parse_path},
+    backend::{Backend, listed::ListedFile},
+    layout::{parse_path, stamps_path},
     moves::format::hash,
     retrying,
 };
@@ -50,8 +50,4 @@ impl Store {
 
 fn stamp(file: &ListedFile) -> u64 {
     hash(&format!("{}\n{}\n{}", file.real_path(), file.size, file.stamp))
-}
-
-pub fn stamps_path(version: Digest) -> String {
-    format!("{}.stamps", attributes_path(version))
 }

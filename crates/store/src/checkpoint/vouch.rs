@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Location, Selection, Store, StoreError, VersionRecord,
-    backend::{Backend, ListedFile},
+    backend::{Backend, listed::ListedFile},
     is_source,
     retry::retrying,
 };

@@ -9,9 +9,7 @@ use std::{
 use chainload_model::{Digest, ModelRef};
 
 use crate::{
-    DRAFT_PREFIX, Store, VersionRecord,
-    backend::{Backend, parse_path},
-    blocking, is_source,
+    DRAFT_PREFIX, Store, VersionRecord, backend::Backend, blocking, is_source, layout::parse_path,
     retry::retrying,
 };
 

@@ -12,8 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Fate, Mark, Verdict, survey::Surveyor};
 use crate::{
-    PublishedVersion, Store, StoreError, VersionRecord, backend::OWN_FOLDER, catalog::manifest_path,
-    checkpoint::stamps::stamps_path, record::record_path, retry::retrying, sweep::Sweep,
+    PublishedVersion, Store, StoreError, VersionRecord,
+    layout::{OWN_FOLDER, manifest_path, record_path, stamps_path},
+    retry::retrying,
+    sweep::Sweep,
 };
 
 const FILES_AT_ONCE: usize = 16;

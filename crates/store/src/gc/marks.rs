@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use chainload_model::{Digest, ModelRef};
 
 use crate::{
-    Store, StoreError, VersionRecord, backend::Backend, blocking, record::record_path, retry::retrying,
+    Store, StoreError, VersionRecord, backend::Backend, blocking, layout::record_path, retry::retrying,
 };
 
 #[derive(Clone, Copy, PartialEq)]

@@ -14,39 +14,15 @@ mod unneeded;
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use chainload_model::ModelRef;
-use serde::Serialize;
 
 pub(crate) use self::marks::Mark;
-use self::survey::Surveyor;
-pub use self::{
-    rule::{Fate, Policy, Reason},
-    unneeded::Unneeded,
-};
+pub use self::rule::{Fate, Policy, Reason, Unneeded, Verdict};
+use self::survey::{Ask, Surveyor};
 use crate::{
     PublishedVersion, Store, StoreError,
     retry::retrying,
     sweep::{Lookout, Sweep},
 };
-
-/// What `gc` does with one version.
-#[derive(Clone, Debug, Serialize)]
-pub struct Verdict {
-    #[serde(flatten)]
-    pub version: PublishedVersion,
-    /// Those that stand for it, as `untag` takes them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub urls: Vec<String>,
-    #[serde(flatten)]
-    pub fate: Fate,
-    pub freed_bytes: u64,
-    #[serde(flatten)]
-    pub unneeded: Unneeded,
-    /// Why that could not be done. The next run tries again.
-    pub error: Option<String>,
-}
-
-/// Adds what the fleet says of these versions to the policy.
-type Ask<'a> = &'a mut dyn FnMut(&[Verdict], &mut Policy);
 
 impl Store {
     /// What [`Self::gc`] would do.

@@ -9,7 +9,7 @@ use chainload_model::ModelRef;
 
 use crate::{
     Location, Store, StoreError, VersionRecord, backend::Backend, inventory::Entries, is_source,
-    publish::is_upload, retry::retrying,
+    layout::is_upload, retry::retrying,
 };
 
 #[derive(Default)]

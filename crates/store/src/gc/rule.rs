@@ -8,7 +8,6 @@ use std::{
 use chainload_model::{Digest, ModelRef};
 use serde::Serialize;
 
-use super::Verdict;
 use crate::{PublishedVersion, VersionRecord};
 
 #[derive(Clone, Debug, Default)]
@@ -24,6 +23,32 @@ pub struct Policy {
     /// `in_use` does not reach back a whole grace, so nothing is freed.
     pub is_too_soon: bool,
     pub deletes_files: bool,
+}
+
+/// What `gc` does with one version.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    #[serde(flatten)]
+    pub version: PublishedVersion,
+    /// Those that stand for it, as `untag` takes them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub urls: Vec<String>,
+    #[serde(flatten)]
+    pub fate: Fate,
+    pub freed_bytes: u64,
+    #[serde(flatten)]
+    pub unneeded: Unneeded,
+    /// Why that could not be done. The next run tries again.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Unneeded {
+    #[serde(rename = "unneeded_folders", skip_serializing_if = "BTreeSet::is_empty")]
+    pub folders: BTreeSet<String>,
+    /// Those that lie among others.
+    #[serde(rename = "unneeded_files", skip_serializing_if = "BTreeSet::is_empty")]
+    pub files: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

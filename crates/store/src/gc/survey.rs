@@ -12,7 +12,7 @@ use std::{
 use chainload_model::ModelRef;
 use tokio::time::Instant;
 
-use super::{Ask, Fate, Policy, Reason, Verdict, places::Claims, rule};
+use super::{Fate, Policy, Reason, Verdict, places::Claims, rule};
 use crate::{
     Catalog, PublishedVersion, Store, StoreError, VersionRecord,
     inventory::{Entries, warn_of_private},
@@ -22,6 +22,9 @@ use crate::{
 /// From its beginning, a survey serves for this long, or for this many times as long as one takes.
 const LEAST_LIFE: Duration = Duration::from_millis(500);
 const LIFE_IN_SURVEYS: u32 = 3;
+
+/// Adds what the fleet says of these versions to the policy.
+pub type Ask<'a> = &'a mut dyn FnMut(&[Verdict], &mut Policy);
 
 pub struct Surveyor<'a> {
     store: &'a Store,

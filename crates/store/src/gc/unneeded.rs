@@ -3,21 +3,10 @@
 //! People feed this list to `rm -r`. So it has only files that were published and still look it, and a folder only if that
 //! holds nothing else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use serde::Serialize;
-
-use super::{Fate, Verdict, places::Claims};
-use crate::{PublishedVersion, Store, StoreError, publish::is_upload};
-
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Unneeded {
-    #[serde(rename = "unneeded_folders", skip_serializing_if = "BTreeSet::is_empty")]
-    pub folders: BTreeSet<String>,
-    /// Those that lie among others.
-    #[serde(rename = "unneeded_files", skip_serializing_if = "BTreeSet::is_empty")]
-    pub files: BTreeSet<String>,
-}
+use super::{Fate, Unneeded, Verdict, places::Claims};
+use crate::{PublishedVersion, Store, StoreError, layout::is_upload};
 
 impl Store {
     pub(super) async fn list_unneeded(&self, verdicts: impl Iterator<Item = &mut Verdict>, claims: &Claims) {

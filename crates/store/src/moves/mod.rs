@@ -16,11 +16,7 @@ pub mod series;
 use std::{fmt, time::Duration};
 
 use self::format::encode_numbers;
-use crate::{
-    Store, StoreError,
-    backend::{Backend, parse_path},
-    retry::retrying,
-};
+use crate::{Store, StoreError, backend::Backend, layout::parse_path, retry::retrying};
 
 const MAX_MARK_BYTES: usize = 4096;
 /// A server's pages for what it lacks may go on to give the path or the time.

@@ -14,7 +14,7 @@ use super::{
     Moves,
     format::{Move, Value},
 };
-use crate::{StoreError, backend::parse_path, retry::retrying};
+use crate::{StoreError, layout::parse_path, retry::retrying};
 
 /// Makes the error for a file that cannot be decoded, from its path and the cause.
 type Damaged<'a> = Box<dyn Fn(&str, String) -> StoreError + Send + Sync + 'a>;

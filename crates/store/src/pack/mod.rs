@@ -9,7 +9,7 @@ pub use blocks::{Unpacker, pack_chunk};
 use chainload_model::{Digest, Manifest};
 pub use index::{PART_BYTES, PackIndex, parts};
 
-use crate::{Store, StoreError, VersionRecord, backend::OWN_FOLDER};
+use crate::{Store, StoreError, VersionRecord, layout::OWN_FOLDER};
 
 /// Names this coding in a record, and its folder. Another coding of a version gets another name.
 pub const FLOATS: &str = "floats-1";

@@ -23,8 +23,9 @@ use super::{
 };
 use crate::{
     Location, Selection, Store, StoreError,
-    backend::{Backend, modes::Access, parse_path},
+    backend::{Backend, modes::Access},
     blocking,
+    layout::parse_path,
     retry::Job,
     source::{
         download::Download,

@@ -13,10 +13,9 @@ use chainload_model::{Attributes, Manifest, ModelRef};
 
 use crate::{
     Location, Store, StoreError, VersionRecord,
-    backend::{ListedFile, modes::Access},
-    catalog::manifest_path,
+    backend::{listed::ListedFile, modes::Access},
+    layout::{manifest_path, record_path},
     pack::FLOATS,
-    record::record_path,
     retry::retrying,
     sweep::Lookout,
     turn::Turn,

@@ -3,6 +3,7 @@
 mod difference;
 mod download;
 mod enter;
+mod hashing;
 mod headers;
 mod pack;
 mod patcher;
@@ -12,44 +13,23 @@ mod upload;
 
 use std::time::Duration;
 
-use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
-use futures::{StreamExt, TryStreamExt, stream};
+use chainload_model::{FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use object_store::path::Path;
 
 use self::{enter::Beside, upload::Upload};
-pub use self::{
-    privacy::Guarded,
-    upload::{doomed_upload, is_upload, upload_began},
-};
 use crate::{
     Location, Selection, Store, StoreError,
-    backend::{Backend, ListedFile, OWN_FOLDER, modes::Access, parse_path},
+    backend::{Backend, listed::ListedFile, modes::Access},
     blocking, is_source,
+    layout::OWN_FOLDER,
     retry::{Job, retrying},
     sweep::Lookout,
 };
-
-/// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
-pub const DEFAULT_CHUNK_BYTES: u32 = 4 << 20;
-
-/// Small chunks are read many at a time, so that each request or `open` is worth its cost.
-const SPAN_BYTES: u32 = 8 << 20;
-/// A bucket gives about 90 MB/s to a request, and NFS too needs many reads under way.
-const LEAST_SPANS_IN_FLIGHT: usize = 32;
-/// Spans from a bucket are held whole.
-const MAX_BYTES_IN_FLIGHT: usize = 512 << 20;
 
 /// Two ticks of the slowest clock that Linux stamps files with.
 const CLOCK_TICK: Duration = Duration::from_millis(20);
 
 const CHECK_THE_CHOICE: &str = "check that name, and any --include or --exclude";
-
-/// Whole chunks of one file, read and hashed as one job.
-struct Span<'a> {
-    file: &'a ListedFile,
-    offset: u64,
-    len: u32,
-}
 
 impl Store {
     /// Publishes the folder (or the one file) at `path` as a version of `name`. `path` may also be
@@ -250,52 +230,6 @@ impl Store {
         files.retain(|file| file.path.split('/').all(|part| part != OWN_FOLDER));
         files.sort();
         Ok(files)
-    }
-
-    pub(crate) async fn hash_files(
-        &self,
-        files: &[ListedFile],
-        chunk_bytes: u32,
-        mut progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<Digest>, StoreError> {
-        let span_bytes = (SPAN_BYTES / chunk_bytes).max(1) * chunk_bytes;
-        let mut spans = Vec::new();
-        for file in files {
-            for offset in (0..file.size).step_by(span_bytes as usize) {
-                spans.push(Span { file, offset, len: (file.size - offset).min(span_bytes.into()) as u32 });
-            }
-        }
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let in_flight = match &*self.backend {
-            Backend::Directory(_) => cores.max(LEAST_SPANS_IN_FLIGHT),
-            Backend::Remote(_) => LEAST_SPANS_IN_FLIGHT.min(MAX_BYTES_IN_FLIGHT / span_bytes as usize),
-        };
-
-        let (mut done, total) = (0, files.iter().map(|file| file.size).sum());
-        progress(done, total);
-        let mut hashes = vec![Vec::new(); spans.len()];
-        let spans = &spans;
-        let hash = |at: usize| async move {
-            retrying(|| self.hash_span(&spans[at], chunk_bytes)).await.map(|hashed| (at, hashed))
-        };
-        let mut finished = stream::iter(0..spans.len()).map(hash).buffer_unordered(in_flight);
-        while let Some((at, hashed)) = finished.try_next().await? {
-            hashes[at] = hashed;
-            done += u64::from(spans[at].len);
-            progress(done, total);
-        }
-        Ok(hashes.concat())
-    }
-
-    async fn hash_span(&self, span: &Span<'_>, chunk_bytes: u32) -> Result<Vec<Digest>, StoreError> {
-        let path = parse_path(span.file.real_path())?;
-        match &*self.backend {
-            Backend::Directory(directory) => directory.hash(&path, span.offset, span.len, chunk_bytes).await,
-            Backend::Remote(_) => {
-                let bytes = self.read(&span.file.path, span.offset, span.len).await?;
-                Ok(blocking(move || bytes.chunks(chunk_bytes as usize).map(Digest::of).collect()).await)
-            }
-        }
     }
 }
 

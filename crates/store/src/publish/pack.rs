@@ -9,10 +9,14 @@ use chainload_model::{Chunk, ChunkId, Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
 
-use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
+use super::{
+    hashing::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES},
+    published::Published,
+};
 use crate::{
     PackIndex, Store, StoreError,
-    backend::{Backend, modes::Access, parse_path},
+    backend::{Backend, modes::Access},
+    layout::parse_path,
     pack::{PART_BYTES, folder, index_path, pack_chunk, part_path, parts},
     retry::{Job, retrying},
 };

@@ -12,7 +12,10 @@ use chainload_delta::{Matching, PatchWriter, RUN_BYTES, Run};
 use chainload_model::{ChunkId, Digest, Manifest};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
+use super::{
+    hashing::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES},
+    published::Published,
+};
 use crate::{StoreError, backend::Backend, blocking, difference::PatchCipher, retry::retrying};
 
 const SPOT_CHECKS: u32 = 16;

@@ -9,24 +9,15 @@ use chainload_model::{Manifest, ModelRef};
 use object_store::PutPayload;
 
 use crate::{
-    Location, Store, StoreError,
+    Guarded, Location, Store, StoreError,
     backend::{
-        Backend, OWN_FOLDER,
+        Backend,
         modes::{Access, admit_readers},
-        parse_path,
     },
-    blocking,
-    catalog::manifest_path,
-    is_source, retrying,
+    blocking, is_source,
+    layout::{OWN_FOLDER, manifest_path, parse_path},
+    retrying,
 };
-
-/// The folders whose readers may all read the model, by the operator's word.
-#[derive(Clone, Copy, Default)]
-pub struct Guarded {
-    pub manifests: bool,
-    pub packs: bool,
-    pub uploads: bool,
-}
 
 impl Store {
     pub fn with_guarded(self, guarded: Guarded) -> Self {

@@ -10,8 +10,9 @@ use object_store::PutPayload;
 
 use crate::{
     Store, StoreError, VersionRecord,
-    backend::{Backend, modes::Access, parse_path},
+    backend::{Backend, modes::Access},
     blocking, is_source,
+    layout::parse_path,
     retry::{Job, retrying},
 };
 

@@ -17,19 +17,20 @@ use super::{changed, check, check_unchanged, job_for};
 use crate::{
     Location, Selection, Store, StoreError, attributes,
     backend::{
-        Backend, ListedFile,
+        Backend,
         directory::Directory,
         folder::{is_empty_folder, stamp},
         inside::{open_beneath, open_folder},
+        listed::ListedFile,
         modes::Access,
-        parse_path,
     },
     blocking,
     gc::Mark,
+    layout::{UPLOADS, is_upload, parse_path},
     retry::retrying,
+    sweep::doomed_upload,
 };
 
-const UPLOADS: &str = "chainload-uploads";
 const FILES_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -140,25 +141,6 @@ impl Store {
             }
         }
     }
-}
-
-/// Whether this path of the store is, or lies in, a folder that we made.
-pub fn is_upload(path: &str) -> bool {
-    upload_began(path).is_some()
-}
-
-/// In Unix seconds.
-pub fn upload_began(path: &str) -> Option<u64> {
-    let time = |part: &str| {
-        let (nanos, pid) = part.split_once('-')?;
-        pid.parse::<u128>().and(nanos.parse::<u128>()).ok()
-    };
-    let nanos = path.strip_prefix(UPLOADS)?.strip_prefix('/')?.split('/').skip(1).find_map(time)?;
-    Some((nanos / 1_000_000_000) as u64)
-}
-
-pub fn doomed_upload(path: &str) -> StoreError {
-    StoreError::Invalid(format!("{path} is an upload that gc has begun to free; publish a copy of it"))
 }
 
 impl Store {

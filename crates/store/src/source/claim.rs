@@ -9,10 +9,10 @@ use chainload_model::ModelRef;
 use object_store::{Error::AlreadyExists, PutMode};
 use tokio::time::{Instant, sleep};
 
-use super::commits::key;
+use super::canonical::key;
 use crate::{
     Store, StoreError,
-    backend::{OWN_FOLDER, parse_path},
+    layout::{OWN_FOLDER, parse_path},
     retry::retrying,
 };
 

@@ -3,10 +3,18 @@
 //! A version that is read at the hub has its commit in its record. For a copy in the store, it is in
 //! `.chainload/commits/DIGEST@HASH`, where the hash is of the URL with its branch.
 
-use chainload_model::{Digest, ModelRef};
+use chainload_model::ModelRef;
 
-use super::{canonical, hub::Revision};
-use crate::{Store, StoreError, backend::OWN_FOLDER, moves::Moves, record::record_path, retry::retrying};
+use super::{
+    canonical::{canonical, key},
+    hub::Revision,
+};
+use crate::{
+    Store, StoreError,
+    layout::{OWN_FOLDER, record_path},
+    moves::Moves,
+    retry::retrying,
+};
 
 const MAX_NOTE_BYTES: usize = 1024;
 
@@ -48,8 +56,4 @@ impl Store {
         let head = format!("{OWN_FOLDER}/commits/{}", model.digest);
         Moves { store: self, head, forerunner: record_path(model) }
     }
-}
-
-pub(super) fn key(url: &str) -> Result<Digest, StoreError> {
-    Ok(Digest::of(canonical(url)?.as_bytes()))
 }

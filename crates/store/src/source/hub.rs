@@ -7,9 +7,9 @@ use serde::Deserialize;
 use url::Url;
 
 use super::{
-    is_hex, is_plain,
     listing::{Blob, Checksum, Listing},
     pages,
+    spelling::{is_hex, is_plain},
     token::{Token, variable},
     web::{self, Login, Request, Web},
 };
@@ -135,7 +135,7 @@ impl Revision {
         let absent = |message: String| Err(StoreError::NotAtSource(message));
         let access = match login.value {
             Some(_) => format!("the token's account has no access (we used {origin})"),
-            None if web.is_stranger => super::NO_LOGIN.into(),
+            None if web.is_stranger => web::NO_LOGIN.into(),
             None => format!("there is no token; set HF_TOKEN, or run `hf auth login` ({origin})"),
         };
         let is_unauthorized = answer.status() == 401 && answer.url().origin() == login.home;
@@ -235,7 +235,7 @@ impl FromStr for HubFile {
         let end = text.find('@').ok_or_else(invalid)? + 1 + COMMIT_DIGITS;
         let (commit, path) = text.split_at_checked(end).ok_or_else(invalid)?;
         let (commit, path) = (commit.parse::<Revision>()?, path.strip_prefix('/').ok_or_else(invalid)?);
-        crate::parse_path(path)?;
+        crate::layout::parse_path(path)?;
         commit.is_commit().then(|| Self { commit, path: path.to_owned() }).ok_or_else(invalid)
     }
 }

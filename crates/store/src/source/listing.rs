@@ -77,7 +77,7 @@ impl Checksum {
 
     pub fn verify(&self, path: &str, whole: Context) -> Result<(), StoreError> {
         let (Self::Sha256(expected) | Self::Git(expected)) = self;
-        match super::hex(whole.finish().as_ref()) == *expected {
+        match super::spelling::hex(whole.finish().as_ref()) == *expected {
             true => Ok(()),
             false => Err(StoreError::damaged(path, "its bytes do not match the source's own checksum")),
         }

@@ -3,6 +3,7 @@
 //! We cannot write there, so the manifest goes into the fleet's own store, with a record that names one
 //! commit or digest at the source. Agents then read ranges from the source as they would from the store.
 
+pub mod canonical;
 mod claim;
 mod commits;
 pub mod download;
@@ -12,6 +13,7 @@ mod listing;
 mod oci;
 mod pages;
 mod renewable;
+mod spelling;
 mod token;
 pub mod unpack;
 mod web;
@@ -30,22 +32,8 @@ use self::{
 };
 use crate::StoreError;
 
-const SCHEMES: [&str; 3] = ["hf://", "oci://", "oci+http://"];
-const NO_LOGIN: &str = "an agent logs in only where its --sources allows";
 /// For a login, a redirect and the head of the answer together.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub fn is_source(path: &str) -> bool {
-    SCHEMES.iter().any(|scheme| path.starts_with(scheme))
-}
-
-/// With the branch or the tag that it implies.
-pub fn canonical(url: &str) -> Result<String, StoreError> {
-    match url.starts_with("hf://") {
-        true => Ok(url.parse::<hub::Revision>()?.to_string()),
-        false => Ok(url.parse::<oci::artifact::Artifact>()?.to_string()),
-    }
-}
 
 /// Holds no connection, certificate or thread until it is first used.
 #[derive(Clone, Default)]
@@ -210,19 +198,6 @@ impl SourceFile {
 
 fn is_under(path: &str, prefix: &str) -> bool {
     path.strip_prefix(prefix).is_some_and(|rest| prefix.ends_with('/') || rest.starts_with(['/', '@']))
-}
-
-/// Whether `part` can go into a URL's path and stay where it was put.
-fn is_plain(part: &str) -> bool {
-    !matches!(part, "" | "." | "..") && part.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
-}
-
-fn is_hex(text: &str, digits: usize) -> bool {
-    text.len() == digits && text.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
-}
-
-fn hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use serde::Serialize;
 use self::pointer::Pointer;
 use crate::{
     Store, StoreError,
-    backend::OWN_FOLDER,
+    layout::OWN_FOLDER,
     moves::{Moves, format::Value, series::Series},
 };
 

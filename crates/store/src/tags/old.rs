@@ -8,7 +8,8 @@ use chainload_model::Digest;
 use super::Tag;
 use crate::{
     Store, StoreError,
-    backend::{Backend, parse_path},
+    backend::Backend,
+    layout::parse_path,
     moves::{
         Moves,
         format::{Value, decode, encode, hash},

@@ -13,7 +13,7 @@ use object_store::{
 use super::{
     aws_profile::{self, Profile},
     aws_sdk::{SdkSession, session},
-    settings::{Keyed, NO_LOGIN, Outcome, Settings, is_true, read_logins},
+    settings::{FIXED_KEY, Keyed, NO_LOGIN, Outcome, Settings, is_true, read_logins},
 };
 use crate::backend::requests::bucket_options;
 
@@ -28,8 +28,6 @@ const UNUSABLE: [&str; 6] = [
     "AWS_CONTAINER_AUTHORIZATION_TOKEN",
     "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
 ];
-/// How the identity of a key begins that can never be renewed.
-pub const FIXED_KEY: &str = "the key in";
 const IPV6_METADATA: &str = "http://[fd00:ec2::254]";
 
 pub fn configure(settings: &Settings) -> Outcome<(AmazonS3Builder, String)> {

@@ -4,7 +4,7 @@ use aws_credential_types::provider::{ProvideCredentials, error::CredentialsError
 use object_store::aws::AwsCredential;
 
 use super::{
-    login::LoginError,
+    LoginError,
     session::{Grant, Session},
 };
 

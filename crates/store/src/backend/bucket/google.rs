@@ -11,7 +11,7 @@ use reqsign_http_send_reqwest::ReqwestHttpSend;
 use serde_json::Value;
 
 use super::{
-    login::LoginError,
+    LoginError,
     session::{Grant, Session},
     settings::{NO_LOGIN, Outcome, Settings, read_logins},
 };

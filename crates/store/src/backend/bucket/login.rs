@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::Outcome;
+use super::{LoginError, Outcome};
 
 /// Longer than the login's own request may be silent.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(45);
@@ -18,14 +18,6 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(45);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(5);
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
-
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub enum LoginError {
-    /// A person must act.
-    Refused(String),
-    Unavailable(String),
-}
 
 pub struct Login<T> {
     provider: Arc<parking_lot::Mutex<Provider<T>>>,
@@ -101,25 +93,5 @@ impl<T: fmt::Debug + Send + Sync + 'static> CredentialProvider for Login<T> {
         let login = self.thread.spawn(async move { timeout(LOGIN_TIMEOUT, provider.get_credential()).await });
         let hangs = |_| LoginError::hang();
         timeout(LOGIN_TIMEOUT, login).await.map_err(hangs)??.map_err(hangs)?
-    }
-}
-
-impl LoginError {
-    pub fn hang() -> Self {
-        Self::Unavailable("logging in to the store hangs".into())
-    }
-
-    /// `is_final` judges what the library said.
-    pub fn new(identity: &str, error: &dyn std::error::Error, is_final: impl FnOnce(&str) -> bool) -> Self {
-        let causes = std::iter::successors(Some(error), |&error| error.source());
-        let said = String::from_iter(causes.map(|cause| format!(": {cause}")));
-        let kind = if is_final(&said) { Self::Refused } else { Self::Unavailable };
-        kind(format!("the login with {identity} failed{said:.600}"))
-    }
-}
-
-impl From<LoginError> for object_store::Error {
-    fn from(error: LoginError) -> Self {
-        Self::Generic { store: "login", source: error.into() }
     }
 }

@@ -9,12 +9,12 @@ mod aws_sdk;
 mod azure;
 mod google;
 mod login;
+mod login_error;
 mod session;
 mod settings;
 
 use std::sync::{Arc, LazyLock};
 
-pub use login::LoginError;
 use object_store::{
     ObjectStore, aws::AmazonS3Builder, list::PaginatedListStore, multipart::MultipartStore, path::Path,
     prefix::PrefixStore,
@@ -22,7 +22,10 @@ use object_store::{
 use url::Url;
 
 use self::settings::Settings;
-pub use self::{aws::FIXED_KEY, settings::Outcome};
+pub use self::{
+    login_error::LoginError,
+    settings::{FIXED_KEY, Outcome},
+};
 
 /// Gives a client with connections of its own. All of a store's clients share one login.
 pub type Connect = Arc<dyn Fn() -> Outcome<Client> + Send + Sync>;

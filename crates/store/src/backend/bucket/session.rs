@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use object_store::CredentialProvider;
 use tokio::{sync::Mutex, time::timeout};
 
-use super::login::LoginError;
+use super::LoginError;
 
 /// A key is renewed this long before it ends. One with no end is read again this often, in case its file was rewritten.
 const MARGIN: Duration = Duration::from_secs(300);

@@ -19,8 +19,8 @@ use crate::{
     source::{
         Sources,
         download::{Content, Download},
-        hex, is_plain,
         listing::{Blob, Checksum, Glimpse, Listing},
+        spelling::{hex, is_plain},
         web::{self, Request},
     },
 };

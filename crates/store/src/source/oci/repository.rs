@@ -12,9 +12,9 @@ use crate::{
     StoreError,
     backend::credentials::basic,
     source::{
-        NO_LOGIN, is_hex, is_plain,
         renewable::Renewables,
-        web::{self, Login, Request, Web},
+        spelling::{is_hex, is_plain},
+        web::{self, Login, NO_LOGIN, Request, Web},
     },
 };
 
