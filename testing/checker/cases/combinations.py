@@ -90,8 +90,7 @@ class Episode:
             flags += [f"--compile-cache={self.kernels.ref}", f"--compile-cache-dir={place}"]
         flags += rng.choice([[]] * 6 + [["--no-wait"], ["--timeout", "3"]])
         style, hold = rng.choice(["plain", "closer", "early", "early"]), rng.choice([0, 0, 0, 0.3, 1, 1, 5])
-        unprivileged = style != "early" and rng.random() < 0.3
-        style = "early" if unprivileged else style
+        unprivileged = style == "early" and rng.random() < 0.5
         load = Load(node, version.ref, hold, style, flags, [other.ref for other in also], unprivileged=unprivileged)
         self.wants[load] = [version, *also]
         if place:

@@ -9,15 +9,24 @@ from pathlib import Path
 
 from cases.contracts import expect, is_served, restart
 from rig.faults import replace
-from rig.load import PATIENCE_SECONDS, Load, await_answers, finish
+from rig.load import PATIENCE_SECONDS, PYTHON, Load, await_answers, finish
 from rig.record import wait_until
 
 SLOW_MBIT = 12  # A version takes 4 s.
+# A seccomp filter that answers `io_uring_setup`, call 425, with EPERM, as Docker's default profile does.
+FORBID_IO_URING = """
+import ctypes, os, struct, sys
+steps = (0x20, 0, 0, 0), (0x15, 0, 1, 425), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)
+rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == 0 and prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(rules))) == 0
+os.execv(sys.argv[1], sys.argv[1:])
+"""
 
 
 def run(cluster, rng):
     cases = restarts, killed_gates, older_or_no_gate, failure, timeout, shared, opposite_orders, all_or_none
-    for case in (*cases, unprivileged):
+    for case in (*cases, unprivileged, without_io_uring):
         case(cluster, rng)
 
 
@@ -164,7 +173,20 @@ def unprivileged(cluster, rng):
         with cluster.guest(etcd=None) as node:
             cluster.network.shape(node, SLOW_MBIT)
             others = [started(node, version)] if is_beside_root else []
-            load = Load(node, version.ref, hold=None, flags=("--early",))
-            wait_until(lambda load=load: load.started or load.ended, PATIENCE_SECONDS)
-            expect(node, "an unprivileged --early starts early", (True, False), (bool(load.started), node.has(version)))
+            load = started(node, version, hold=None, unprivileged=True)
+            expect(node, "an unprivileged --early starts before the version is whole", False, node.has(version))
             finish([load, *others], "though it is not root's")
+
+
+def without_io_uring(cluster, rng):
+    """It cannot hold the gate's device, so it waits, even where root's reader has brought a gate up."""
+    for is_beside_root in (False, True):
+        version = cluster.models.weights("confined")
+        with cluster.guest(etcd=None) as node:
+            cluster.network.shape(node, SLOW_MBIT)
+            others = [started(node, version)] if is_beside_root else []
+            load = Load(node, version.ref, hold=None, flags=("--early",), under=[PYTHON, "-ISc", FORBID_IO_URING])
+            wait_until(lambda load=load: load.started or load.ended, PATIENCE_SECONDS)
+            expect(node, "--early without io_uring waits for the whole version", True, node.has(version))
+            finish([load, *others], "though it could not start early")
+            expect(node, "--early without io_uring says why it waits", True, "io_uring" in load.errors.read_text())

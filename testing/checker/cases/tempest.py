@@ -39,5 +39,4 @@ class Tempest(Storm):
     def load(self, node, version, hold, rng):
         also = [rng.choice(self.versions).ref] if rng.random() < 0.25 else []
         style, flags = rng.choice(STYLES + ["early"] * 6), rng.choice(FLAGS)
-        unprivileged = style != "early" and rng.random() < 0.3
-        return Load(node, version.ref, hold, "early" if unprivileged else style, flags, also, unprivileged=unprivileged)
+        return Load(node, version.ref, hold, style, flags, also, unprivileged=style == "early" and rng.random() < 0.5)

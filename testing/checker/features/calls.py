@@ -5,6 +5,9 @@ from typing import NamedTuple
 
 from judge import NEVER, History
 
+UNREGISTERING, OF_ETCD = ("crash", "reboot", "freeze", "cut"), ("no_etcd", "etcd_frozen")
+RETURN_SECONDS = 30  # What the manual gives agents to register again.
+
 
 class Write(NamedTuple):
     since: float
@@ -73,14 +76,28 @@ def commands_answer(history: History) -> Iterator[str]:
         if call["has_hung"] or call["code"] not in codes or call["code"] and not call["err"]:
             yield f"{told(call)}: {call['err']!r}"
         # Or a command could excuse any node that did not obey.
-        struck = {it.get("node") for it in history.of["fault"] if it["t"] <= call["t"]}
-        has_lost_etcd = any("etcd" in it["name"] for it in history.of["fault"] if it["t"] <= call["t"])
-        if not has_lost_etcd and (sound := [it for it in absent(call) if it in history.nodes and it not in struck]):
-            yield f"{told(call)}: it called {sound} absent, which no fault had struck"
+        if sound := [it for it in absent(call) if it in history.nodes and not may_be_absent(history, it, call)]:
+            yield f"{told(call)}: it called {sound} absent, which no fault had lately struck"
+
+
+def may_be_absent(history: History, node: str, call: dict) -> bool:
+    """A fault of etcd is on record under whichever node was drawn for it."""
+    since, until = call["since"] - RETURN_SECONDS, call["t"]
+    has_lost_etcd = any(was_struck(history, it, OF_ETCD, since, until) for it in history.nodes)
+    return has_lost_etcd or was_struck(history, node, UNREGISTERING, since, until)
+
+
+def call_a_sound_node_absent(history: History) -> None:
+    node, done = next(iter(history.nodes)), history.of["call"][0]
+    history.of["fault"], history.of["healed"] = (
+        [{"name": "crash", "node": node, "t": done["since"] - RETURN_SECONDS - lead}] for lead in (2, 1)
+    )
+    history.of["call"] = [done | {"out": f"absent: obeys on return  1  {node}"}]
 
 
 LIES = [
     (commands_answer, lambda h: h.of["call"][0].update(has_hung=True)),
     (commands_answer, lambda h: h.of["call"][0].update(code=101, err="panicked")),
     (commands_answer, lambda h: h.of["call"][0].update(code=1, err="")),
+    (commands_answer, call_a_sound_node_absent),
 ]

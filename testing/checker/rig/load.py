@@ -1,6 +1,6 @@
 """One `chainload run`, as an unprivileged user, with everything it was asked and answered put on record.
 
-Only root's `run` starts early, so there it is the command that drops its privileges.
+An early `run` may be root's instead, and then it is the command that drops its privileges.
 """
 
 import contextlib
@@ -20,10 +20,11 @@ PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
 
 
 class Load:
-    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=(), only=(), unprivileged=False):
+    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=(), only=(), unprivileged=False, under=()):
         """Holds the model, and the versions in `also`, for `hold` seconds, or until `release` if that is None.
 
         `only` names the files of a part. An early load's `run` is root's, unless it is `unprivileged`.
+        `under` is a command that starts `run`.
         """
         cluster = node.cluster
         self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
@@ -37,7 +38,7 @@ class Load:
         self.user = user = 0 if style == "early" and not unprivileged else NOBODY
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
-                self.command(code, **lists),
+                [*under, *self.command(code, **lists)],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=errors,
