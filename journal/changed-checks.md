@@ -638,3 +638,24 @@ These were read, and not run, by someone who wrote none of them. **Two tests of 
 A version with a read in flight keeps its place, so twice the budget of hung ones let no other begin. One that waits is told to, which slows its backstop tenfold.
 With no fault, no rack read a chunk twice: not with idle racks reading, latecomers, cancelled loads, parts, early starts or a cap on the rate.
 Idle readers that were killed, frozen, cut off, denied, slow, hung or given wrong bytes failed no load, and full ones kept their pinned and leased versions. Most of these cases ran once, and volumes were not tried.
+
+### A second reading, with runs
+
+Someone who wrote none of these read each, and ran those with figures at 6b98aa71. **Three checks of the checker were looser than they had to be, and are tightened. So are two of the schedule and one of the simulator, which are not yet.**
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| The checker's `commands_answer` (6606c761) | A command may call a node absent once any fault has struck that node, or etcd, at any earlier time. | **Nearly empty** a few seconds into a storm, and no lie tested it. Now the fault must be one that can unregister a node, within the last 30 s. A lie is planted. |
+| `early`'s `unprivileged` (c60351fa) | It must start early, and no reader was left that must wait. It was also judged as a plain reader. | **Looser.** It is now judged as early, and `without_io_uring` must wait and say why, alone and beside root's gate. |
+| `combinations`, `tempest` and `rig/load.py` (791b8e01) | Three in ten readers of other styles became unprivileged early ones. | **Narrower:** fewer readers closed their descriptors or left heirs. The styles are drawn as before, and half of the early readers are unprivileged. |
+| `labels` (7f42decb) | An absent node must obey on its return. | As strict as the new promise. In the storm only half of the commands wait to see it, and the scripted case always does. |
+| `catalog` and `rig/models.py` (7f42decb) | Seven of eight versions are uploads. | As strict: `gc` deletes files again, and must leave the eighth's. That is checked only at the end, which is enough, since nothing writes them again. |
+| `any_models_end_near_the_floor` (6fc12e02) | 2 s of slack for 0.5. | **Looser than it must be.** Two of 200 draws pass 0.5 s, with 0.64 and 0.78, and both have two models within 0.7 s of each other. |
+| `shares_keep_to_the_budget_…` (50882d71) | It stops after 8 s, where it ran 6 s for each version. | **Narrower.** At the old length the cap on the rate still holds, and nothing now checks that. 92 of 300 draws pass twice the budget, all with more versions than readers, and the worst has 38 readers for a budget of 1 ([P7e](bugs/P7e-a-reader-for-each-version.md)). |
+| The simulator's `streams.rs`, overdue reads (5e3e681f) | A lent read of 5 s, and twenty times its time from storage, excuses a second. | **Looser than promise 5.** The time runs from the launch, so it counts our own queue and a slow hop. This was read, and not run. |
+| The same file's errands and runs (6fc12e02) | A lender waits for its grant, and one request has several chunks. | As strict: each chunk is checked, and a refused errand reads nothing. |
+| `examples/shapes.rs` (0256335e, 5e3e681f) | More shapes, and a window of 256 MiB for those at true rates. | It asserts nothing of its own, and lost no shape. Figures at true rates from before 5e3e681f do not compare with later ones. |
+| The stand-in kubelet (3bcb647d) | Its volumes ask to start early. | As strict: the old tests still go through a gate, and three new ones have the default. |
+
+The outside checker was adapted to 0.4.0 and given stretches for `apply`, the directory registry, the budget for storage, `--on-change`, `--release-when-ready` and `run hf://`.
+Its breach of promise 75 in `costs` was its own mistake: it counted what a node had read for other nodes' models.
