@@ -1,6 +1,6 @@
 //! A version that lies in both memory tiers, and is asked for in the accelerator, which has no room for a second copy.
 
-use std::{fs, path::PathBuf};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use super::{
     needs::complete,
@@ -271,4 +271,30 @@ async fn the_rise_of_a_part_that_fails_or_is_cut_short_leaves_the_version_as_it_
         node.check_ledger(&cache);
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
     }
+}
+
+/// An idle stream keeps its last chunk's file open until it hears of an eviction.
+#[tokio::test]
+async fn a_file_that_rises_under_a_peers_stream_is_charged_until_that_lets_go() {
+    let (node, cache, model, _) = spread().await;
+    let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
+    let files = Vec::from_iter(layout.files_in(Accel).chain(layout.files_in(Ram).take(1)));
+    let extent = cache.chunk_in_memory(model.digest(), 4 * files[0] as u32).unwrap();
+    let request = Request { placement: ACCEL, ..part(&model, files, &[]) };
+    drop(PartReader::load(&cache, &model, request).await);
+    let risen = cache.ledger().entries().find(|it| it.1.replica.layout.home == Accel).unwrap().1.replica.id;
+    assert!(cache.ledger().evict(risen, ledger::need::Asker::Reader));
+    wait_until(|| {
+        let mut ledger = cache.ledger();
+        ledger.refresh();
+        ledger.removals.is_empty()
+    });
+
+    let found = extent.file.metadata().unwrap();
+    assert_eq!(found.nlink(), 0);
+    let (real, charged) = (node.occupied(Accel) + found.len(), cache.ledger().used()[Accel]);
+    assert!(real <= charged, "{real} there, {charged} charged");
+    assert!(poll_once(&mut Box::pin(extent.evicted())).await.is_ready());
+    drop(extent);
+    node.check_nothing_leaked(&cache);
 }

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use chainload_model::Chunk;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
@@ -54,11 +55,13 @@ pub(crate) struct OpenFiles {
 #[derive(Debug, Default)]
 struct Evicted {
     all: bool,
-    /// Those that were open when they were trimmed, and what each occupies until it is closed.
-    trimmed: Vec<(Weak<File>, Space)>,
+    /// Those that were open when they left the replica, and what each occupies until it is closed.
+    departed: Vec<(Weak<File>, Space)>,
 }
 
 struct OpenFile {
+    /// Its place in the manifest. On disk, one file stands for all.
+    index: usize,
     tier: Tier,
     file: Weak<File>,
     mapping: Weak<LazyMapping>,
@@ -77,7 +80,7 @@ impl Extent {
     /// Ends when the file is evicted.
     pub async fn evicted(&self) {
         let is_ours = |(file, _): &(Weak<File>, _)| file.as_ptr() == Arc::as_ptr(&self.file);
-        _ = self.evicted.clone().wait_for(|it| it.all || it.trimmed.iter().any(is_ours)).await;
+        _ = self.evicted.clone().wait_for(|it| it.all || it.departed.iter().any(is_ours)).await;
     }
 
     /// Ends a little after the file is evicted. Whoever is still sending from it must then give up,
@@ -89,36 +92,39 @@ impl Extent {
 }
 
 impl OpenFiles {
-    pub fn extent(&self, path: &TierPath, tier: Tier, offset: u64, len: u32) -> io::Result<Extent> {
-        let (mapping, file) = self.open(path, tier)?;
-        Ok(Extent { mapping, file, offset, len, evicted: self.evicted.subscribe() })
+    pub fn extent(&self, path: &TierPath, tier: Tier, start: u64, chunk: Chunk) -> io::Result<Extent> {
+        let ((mapping, file), offset) = (self.open(path, chunk.file, tier)?, start + chunk.offset);
+        Ok(Extent { mapping, file, offset, len: chunk.len, evicted: self.evicted.subscribe() })
     }
 
     pub fn announce_eviction(&self) {
         self.evicted.send_modify(|it| it.all = true);
     }
 
-    /// Due after a trim, or a file that has lost its name would be served in place of the next one to have it.
-    /// Blocks until their senders have given up.
-    pub fn evict_unlinked(&self) {
-        let mut trimmed = Vec::new();
-        self.files.lock().retain(|_, open| {
-            let gone = open.file.upgrade().and_then(|it| it.metadata().ok()).filter(|it| it.nlink() == 0);
-            trimmed.extend(gone.iter().map(|it| (open.file.clone(), Space::only(open.tier, occupied(it)))));
-            gone.is_none()
+    /// Due once a file has left this replica, by a trim or for another replica, which does not know who has it open.
+    /// Its senders are told to let go, and until they have, it is charged here.
+    pub fn handle_departure(&self, index: usize) {
+        let mut files = self.files.lock();
+        let departed = files.extract_if(|_, it| it.index == index).filter_map(|(_, open)| {
+            let bytes = open.file.upgrade()?.metadata().map_or(open.bytes, |it| occupied(&it));
+            Some((open.file, Space::only(open.tier, bytes)))
         });
         self.evicted.send_modify(|it| {
-            it.trimmed.retain(|(file, _)| file.strong_count() > 0);
-            it.trimmed.extend(trimmed);
+            it.departed.retain(|(file, _)| file.strong_count() > 0);
+            it.departed.extend(departed);
         });
+    }
+
+    /// Blocks until the senders of departed files have given up.
+    pub fn await_senders(&self) {
         let began = Instant::now();
-        while self.trimmed_space() != Space::default() && began.elapsed() < 2 * LINGER_TIMEOUT {
+        while self.departed_space() != Space::default() && began.elapsed() < 2 * LINGER_TIMEOUT {
             std::thread::sleep(LINGER_TIMEOUT / 100);
         }
     }
 
-    pub fn trimmed_space(&self) -> Space {
-        self.evicted.borrow().trimmed.iter().filter(|(file, _)| file.strong_count() > 0).map(|it| it.1).sum()
+    pub fn departed_space(&self) -> Space {
+        self.evicted.borrow().departed.iter().filter(|(file, _)| file.strong_count() > 0).map(|it| it.1).sum()
     }
 
     /// For checking or mending files with no claim on them. Nothing is unlinked until the guard is
@@ -139,10 +145,10 @@ impl OpenFiles {
         let files = self.files.try_lock()?;
         let open = files.values().filter(|open| open.file.strong_count() > 0);
         let open: HashMap<_, _> = open.map(|it| (it.identity, Space::only(it.tier, it.bytes))).collect();
-        Some(open.into_values().sum::<Space>() + self.trimmed_space())
+        Some(open.into_values().sum::<Space>() + self.departed_space())
     }
 
-    fn open(&self, path: &TierPath, tier: Tier) -> io::Result<(Arc<LazyMapping>, Arc<File>)> {
+    fn open(&self, path: &TierPath, index: usize, tier: Tier) -> io::Result<(Arc<LazyMapping>, Arc<File>)> {
         // Under the lock, so that a file opened just before its unlinking is never missed.
         let mut files = self.files.lock();
         if let Some(open) = files.get_mut(&**path)
@@ -163,6 +169,7 @@ impl OpenFiles {
             OpenFile {
                 file: Arc::downgrade(&file),
                 mapping: Arc::downgrade(&mapping),
+                index,
                 identity: (metadata.dev(), metadata.ino()),
                 tier,
                 bytes,

@@ -193,6 +193,7 @@ impl Replica {
         source.allow_changes()?;
         self.immutable.allow_another_file(&self.model_dir)?;
         self.model_dir.take(&source.model_dir, file)?;
+        source.open_files.handle_departure(file);
         _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
         self.set_file_held(file, true);
         Ok(())
@@ -205,7 +206,10 @@ impl Replica {
         self.open_marks()?.write_all_at(&vec![0; chunks.len()], chunks.start.into())?;
         crash::point("trimmed file unmarked");
         self.still_open.look_through(self.layout.tier_of(file), &self.folders.in_model(file));
-        self.model_dir.discard(file)?;
+        let outcome = self.model_dir.discard(file);
+        // Even a failure may have taken its name.
+        self.open_files.handle_departure(file);
+        outcome?;
         self.forget_writes(file);
         self.announce(file);
         Ok(())
@@ -388,7 +392,7 @@ impl Replica {
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
         self.folders.while_in_place(chunk.file, |path, start| {
-            self.open_files.extent(&path, self.layout.tier_of(chunk.file), start + chunk.offset, chunk.len)
+            self.open_files.extent(&path, self.layout.tier_of(chunk.file), start, chunk)
         })
     }
 

@@ -99,7 +99,7 @@ impl StoredReplica for Replica {
     fn set_aside(&self) -> Space {
         self.model_dir.tree.space_set_aside()
             + self.model_dir.orphans.space(|| self.lease_ids())
-            + self.open_files.trimmed_space()
+            + self.open_files.departed_space()
     }
 
     /// A file that withstands it stays charged, and is tried again a second later.
@@ -130,7 +130,7 @@ impl StoredReplica for Replica {
                 .and_then(|()| self.allow_changes())
                 .and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));
             drop(turn);
-            self.open_files.evict_unlinked();
+            self.open_files.await_senders();
             if let Err(error) = outcome {
                 tracing::warn!(dir = ?self.home(), %error, "cannot evict a file");
                 std::thread::sleep(LINGER_TIMEOUT);
