@@ -12,6 +12,7 @@ use std::{
 
 pub use chainload_paths::gate::ALIVE;
 use chainload_paths::gate::{BYPASSED, GATES};
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// In a copy's folder, and in its mount, the directory with the version's files.
@@ -130,4 +131,9 @@ pub(crate) fn answer<T>(line: &UnixStream, outcome: &io::Result<T>) {
 
 pub(crate) fn await_answer(line: &UnixStream) -> io::Result<()> {
     receive::<Result<(), String>>(line)?.map_err(io::Error::other)
+}
+
+/// The user and the group at the other end.
+pub(crate) fn peer_of(line: &UnixStream) -> io::Result<(u32, u32)> {
+    Ok(getsockopt(line, PeerCredentials).map(|peer| (peer.uid(), peer.gid()))?)
 }

@@ -25,7 +25,7 @@ use rustix::{
 };
 
 use crate::{
-    mount::{Keepers, peer_of, require_rings},
+    mount::{Keepers, require_rings},
     order::{self, ARE_YOU_THERE, HAVE_YOU_RINGS, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, PATIENCE},
 };
 
@@ -54,7 +54,7 @@ pub fn serve(socket: &Path, user: u32) -> io::Result<()> {
 
 /// Strangers are refused before anything is read, so they cannot hold up the agent.
 fn attend(line: &UnixStream, user: u32, keepers: &Keepers) -> io::Result<()> {
-    let (asker, _) = peer_of(line)?;
+    let (asker, _) = crate::order::peer_of(line)?;
     if asker != user && asker != 0 {
         return Err(io::Error::other(format!(
             "`chainload gate` has --user {user}, and this is user {asker}"

@@ -8,7 +8,7 @@ use std::{collections::HashMap, fs::File, io, os::unix::fs::MetadataExt};
 use fuser::{BackingId, Errno, FileHandle, FopenFlags, ReplyOpen};
 use parking_lot::Mutex;
 
-use super::{copy::path_of, notes::Note, server::Inheritance, waiting::Open};
+use super::{copy::path_of, inheritance::Inheritance, notes::Note, waiting::Open};
 
 /// A backing keeps its file's memory, so it goes with its last user.
 #[derive(Default)]

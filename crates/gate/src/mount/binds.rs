@@ -20,8 +20,8 @@ use rustix::mount::mount_bind;
 
 use super::{
     copy::{TierCopy, beneath, detach, owned, path_of},
+    inheritance::Inheritance,
     notes::Note,
-    server::Inheritance,
     waiting::Open,
 };
 use crate::{Bind, MODEL, sparing_inner_mounts};

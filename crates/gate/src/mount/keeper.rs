@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use chainload_paths::gate::NAME;
 use nix::{
     sys::{
         signal::SigSet,
@@ -25,14 +26,12 @@ use nix::{
 };
 
 use super::{
-    IsLeased, NAME,
     copy::{MountPoint, TierCopy},
+    inheritance::{Inheritance, IsLeased},
     notes::{Note, Notes},
-    peer_of,
-    server::{self, Inheritance},
-    stranded,
+    server, stranded,
 };
-use crate::order::{self, Order};
+use crate::order::{self, Order, peer_of};
 
 /// A server that keeps dying sooner than this is given up, after [`MOST_SHORT_LIVES`] in a row.
 const SHORT_LIFE: Duration = Duration::from_millis(100);

@@ -10,6 +10,7 @@ mod binds;
 mod copy;
 mod filesystem;
 mod holders;
+mod inheritance;
 mod keeper;
 mod notes;
 mod reader;
@@ -24,20 +25,17 @@ use std::{
         fd::OwnedFd,
         unix::{net::UnixStream, process::CommandExt},
     },
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
 };
 
 pub use chainload_paths::gate::NAME;
 pub(crate) use holders::require_rings;
-use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use inheritance::IsLeased;
 use parking_lot::Mutex;
 pub use stranded::end_all_inside;
 
 const ROLE_VARIABLE: &str = "_CHAINLOAD_GATE";
-
-/// Whether a reader leases the copy in a folder.
-type IsLeased = fn(&Path) -> bool;
 
 /// If this process was started as a gate, does that work and returns true. It must have no other thread yet.
 /// With no agent to ask, a gate stays for as long as `is_leased` says so of its copy's folder.
@@ -75,9 +73,4 @@ impl Keepers {
     pub fn reap(&self) {
         self.children.lock().retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
     }
-}
-
-/// The user and the group at the other end.
-pub(crate) fn peer_of(line: &UnixStream) -> io::Result<(u32, u32)> {
-    Ok(getsockopt(line, PeerCredentials).map(|peer| (peer.uid(), peer.gid()))?)
 }

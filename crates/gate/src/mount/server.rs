@@ -24,12 +24,12 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::{
-    IsLeased,
     backings::{self, Backings},
     binds::{self, Binds},
     copy::{TierCopy, path_of},
     filesystem::Filesystem,
-    notes::{Note, Notes},
+    inheritance::Inheritance,
+    notes::Note,
     reader::sees_new_mounts,
     waiting::{Open, Waiting},
 };
@@ -41,15 +41,6 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 const BETWEEN_QUICK_LOOKS: Duration = Duration::from_millis(20);
 /// A new gate gives its agent this long to take hold of it.
 const FOR_THE_AGENT: Duration = Duration::from_secs(2);
-
-/// What each of a gate's servers gets from the keeper.
-pub(super) struct Inheritance {
-    pub device: File,
-    pub copy: TierCopy,
-    pub notes: Notes,
-    pub only_binds: bool,
-    pub is_leased: IsLeased,
-}
 
 pub(super) struct Server {
     pub gate: Inheritance,
