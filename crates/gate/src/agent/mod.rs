@@ -117,7 +117,8 @@ impl Gate {
     /// has left too, and ends when its folder goes.
     pub fn see_off(&self, place: &Place) -> bool {
         match Hold::has_a_trace(place) {
-            true if Hold::lives(place) => _ = self.clear(place.clone()),
+            // It is dismissed first, or it would take the unmount for a stranger's, and leave the trace of a death.
+            true if Hold::hasten_end(place) => _ = self.clear(place.clone()),
             // A dead one keeps the files that were open in it until the last process has left it.
             true => {
                 _ = self.end_stranded(place.clone(), true);

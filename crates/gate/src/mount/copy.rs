@@ -113,6 +113,14 @@ impl TierCopy {
         self.bell.metadata().is_ok_and(|it| it.nlink() > 0)
     }
 
+    /// For a gate that another process has unmounted. Unless the agent meant it to end, its bell tells of a death.
+    pub fn leave(&self) {
+        if self.has_bell() && self.kept.metadata().is_ok_and(|it| it.nlink() == 0) && !self.point.is_mounted()
+        {
+            self.remove_bell();
+        }
+    }
+
     pub fn remove_bell(&self) {
         [KEPT, BELL].into_iter().for_each(|name| _ = unlinkat(&self.home, name, AtFlags::empty()));
     }

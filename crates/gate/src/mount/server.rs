@@ -77,6 +77,7 @@ pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
             copy.remove_bell();
         }
     }
+    copy.leave();
     if copy.is_deleted() {
         copy.point.remove();
     }
@@ -176,6 +177,8 @@ impl Server {
         while !copy.is_deleted() {
             // Somebody else has unmounted it. The agent starts another once this one has ended.
             if copy.has_bell() && !copy.point.is_mounted() {
+                let _ending = self.ending.lock();
+                copy.leave();
                 process::exit(0);
             }
             self.update_binds(|&file| named.contains(&ANY_FILE) || named.contains(&(file as u32)));

@@ -90,7 +90,7 @@ impl OnChange {
             let is_gated = lease.check_order().accept().gates_sign_of_life().is_some();
             ensure!(
                 !is_gated,
-                "{} lies in two memory tiers; make room for it in one, or restart",
+                "{0} lies in two memory tiers; make room for it in one and run `chainload evict {0}`, or restart",
                 wanted.short()
             );
             let version = Version::new(wanted, &lease);

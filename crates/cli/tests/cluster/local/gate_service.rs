@@ -312,6 +312,7 @@ fn the_gate_of_trimmed_files_has_ended_before_their_room_is_used_again() -> Resu
     }
     let log = host.log();
     assert!(log.contains("evicted files") && !log.contains("full below its cap"), "{log}");
+    assert!(!log.contains("a gate has died"), "one that was ended on purpose was taken for dead: {log}");
     Ok(())
 }
 
