@@ -7,7 +7,7 @@ At 0bbdfe52 seven fleets ran at once, beside other work. At 1a529e33 eleven did,
 | --- | --- | --- | --- |
 | 49, caps | `alone` | 1a529e33 | A node used 6,385,664 bytes of an accelerator tier of 5,000,000, once in 629 checks. |
 | 5, one read | `calm-queued` | 1a529e33 | With no fault, a rack read one chunk twice, 5.6 s apart. The rule for overdue lenders is a suspect. |
-| 4, loads finish | `gates` | 1a529e33 | An early command was stopped, with exit 1, because its gate had died. The checker did not excuse that one. |
+| 4, loads finish | `gates` | 1a529e33 | An early command was stopped, with exit 1, because its gate had died. The checker did not excuse that one, [wrongly](holding-the-device.md#a-breach-that-was-the-checkers). |
 | 75, parts | `costs` | 1a529e33 | A node that lacked a fifth took in 2,515,760 bytes, against a limit of 2,350,000. |
 | 13, shared links | `flood` | 1a529e33 | A load took 46.1 s, against 43.9. |
 | 11, stealing | `chain` | both | A slow reader of storage held a healthy node for 13.1 and 13.6 s, against 10. |

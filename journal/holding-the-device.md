@@ -82,3 +82,14 @@ A program that passes only the lease's descriptor to a child must outlive that c
 The kernel fails a dead gate's calls once nobody has its `/dev/fuse` open, and programs take that for an absent file. So `run`, our Python and Rust clients and volumes
 hold a copy of that device, and calls wait until the reader has been killed. The command of `run`, and what a Python reader starts, inherit the copy in a form that
 they cannot use. So calls still wait if our own processes are killed too, and the agent then kills those readers.
+
+## An outsider under another user's `run`
+
+A process that `run` did not start has no lease, and a `run` that is not root cannot kill another user's. Its keeper kills its own readers and lets go, and the outsider's calls then fail until an agent has killed it:
+11,485 times in 20 s, in a reproduction with no agent. The keeper could keep the device until an agent returns. But a killed reader whose call the gate had read could then not die, and would keep its GPU.
+We chose the reader that holds a lease, and the manual says to run `run -- docker run` as root.
+
+## A breach that was the checker's
+
+An outside checker once counted a command against "loads finish" that `run` had stopped because its gate had died. With about 3.5 times the kills, six runs stopped 354 commands, and it counted 9.
+In all 9 it had killed that node's gates during the run, before the command had printed its first line, and its excuse required that line. No command was stopped without such a kill.

@@ -35,7 +35,7 @@ def leased(agent: Agent) -> set[str]:
 class Follower:
     """Its command notes each call, and fails for a version that has a file named `bad`."""
 
-    def __init__(self, cluster: Cluster, *command: str, **flags: object) -> None:
+    def __init__(self, cluster: Cluster, *command: str, then: str = "true", **flags: object) -> None:
         self.cluster, self.agent, self.log = (
             cluster,
             cluster.add_agent(**flags),
@@ -45,7 +45,7 @@ class Follower:
         self.first = self.publish()
         self.tag(self.first)
         hook = f'test -s {{}}/weights && echo "$CHAINLOAD_MODEL" >> {self.log} && test ! -e {{}}/bad'
-        words = ["m:prod", "--on-change", hook, "--poll-interval=100ms", "--"]
+        words = ["m:prod", "--on-change", f"{hook} && {then}", "--poll-interval=100ms", "--"]
         self.run = self.agent.spawn(
             "run", *words, *(command or ["sh", "-c", "echo; cat"]), stderr=subprocess.PIPE
         )
@@ -103,6 +103,20 @@ def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None
     follower.run.wait()
     assert follower.agent.command("evict", second).returncode == 76
     follower.run.stdin.close()
+    wait_until(lambda: not leased(follower.agent))
+
+
+@pytest.mark.parametrize("end", [0, 1, -signal.SIGTERM, -signal.SIGKILL])
+def test_a_change_that_is_under_way_ends_with_the_engine(cluster: Cluster, end: int) -> None:
+    follower = Follower(cluster, "sh", "-c", f"echo; read line; exit {end}", then="sleep 60 | cat")
+    follower.tag(follower.publish())
+    wait_until(follower.calls)
+    if end < 0:
+        follower.run.send_signal(-end)
+        follower.run.wait()
+    # Every process of the change has this pipe for its standard error.
+    follower.run.communicate(timeout=30)
+    assert follower.run.returncode == end
     wait_until(lambda: not leased(follower.agent))
 
 

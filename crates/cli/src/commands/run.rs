@@ -59,7 +59,7 @@ pub struct Args {
     // Off, since a command is then started, and must be ended, if the load fails. Turn it on for any engine that takes
     // seconds to boot. See journal/early-start.md and journal/gate.md.
     /// Start the command before the weights have arrived; opening a late file waits. With no gate, or
-    /// without root, it waits for the whole model instead
+    /// without io_uring, it waits for the whole model instead
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
     early: bool,
     /// Load only the files that match, as in 'stage-2/*'; may be repeated. It needs a digest, not a tag

@@ -26,8 +26,11 @@ use super::{held::Leases, words::substitute};
 use crate::output;
 
 pub const SHELL: &str = "/bin/sh";
-/// `run` reaps all its children, so the status comes through a pipe.
-const REPORTING: &str = r#"/bin/sh -c "$0" >&2; echo $?"#;
+/// `run` reaps all its children, so the status comes through a pipe. Another pipe closes if `run` ends first, however
+/// that happens, and the command's process group is then killed, since its leases have gone.
+const REPORTING: &str = r#"exec 3<&0 </dev/null
+{ read -r _ <&3; kill -KILL 0; } >/dev/null &
+/bin/sh -c "$0" >&2 3<&-; echo $?; kill -KILL $!"#;
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 pub struct OnChange {
@@ -122,6 +125,7 @@ impl OnChange {
     fn call(&self, Version { model, path, .. }: &Version) -> anyhow::Result<()> {
         let mut shell = Command::new(SHELL);
         shell.args(["-c", REPORTING]).arg(substitute(&self.command, &[("", path)]));
+        shell.stdin(Stdio::piped()).process_group(0);
         shell.env("CHAINLOAD_MODEL_DIR", path).env("CHAINLOAD_MODEL", model.to_string());
         // SAFETY: the closure makes one system call.
         unsafe { shell.pre_exec(|| SigSet::empty().thread_set_mask().map_err(io::Error::from)) };

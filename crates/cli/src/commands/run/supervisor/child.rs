@@ -178,6 +178,10 @@ impl Child {
         self.status.is_some()
     }
 
+    pub fn has_a_keeper(&self) -> bool {
+        self.keeper.line().is_some()
+    }
+
     /// It has succeeded, and of its own accord, as one does that starts a daemon.
     pub fn is_done(&self) -> bool {
         self.told_to_end.is_none() && self.has_succeeded()
