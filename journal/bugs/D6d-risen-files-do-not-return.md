@@ -17,4 +17,8 @@ Status: open
 By reading, `check_own_room` refuses the pinned load before a return is considered. Why the other two found no return was not traced.
 It would also have been unsafe, since it might move a leased file. The planner knows nothing of returns, nor of rises: see [L14c](L14c-rise-is-not-planned.md).
 
-**Test.** `test_files_that_have_risen_return_in_any_case`, whose three cases are expected to fail.
+**With no rise.** An outside checker met the 73 in 2 of 4 runs, 5 times in 1,529 checks of those two. Two parts of a 9 MB version lay in two copies, 2.25 MB in an accelerator of 5 MB and 4.95 MB in 7 MB of RAM, and the version was pinned.
+A copy's layout is fixed, so neither can widen to the whole, and a third has no room beside them. A cure must move pinned files, or let a copy change the tier of a file that it has not begun. Neither was built.
+Giving 75 under `--no-wait`, as the checker expected, was weighed. But no retry would ever succeed, and 0.3.0's manual promises 73 here. The message names the remedy.
+
+**Test.** `test_files_that_have_risen_return_in_any_case`, whose three cases are expected to fail, as is `crates/cache/src/tests/needs.rs::a_pinned_version_whose_parts_lie_in_two_copies_loads_whole`.

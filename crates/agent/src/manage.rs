@@ -181,6 +181,7 @@ impl Manager {
         let (cache, digest) = (self.cache.clone(), model.digest);
         let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
         let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
+        let is_declared = rollouts.forbids_evicting(digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
             Action::Pin => cache.manage().pin(digest).map(|()| match cache.manage().pins_are_volatile() {
@@ -188,13 +189,13 @@ impl Manager {
                 true => ("pinned until a reboot", Outcome::DoneUntilReboot),
             }),
             Action::Unpin => cache.manage().unpin(digest).map(done("unpinned")),
-            Action::EvictDryRun => match check_evictable(&cache, digest, is_wanted) {
+            Action::EvictDryRun => match check_evictable(&cache, digest, is_declared, is_wanted) {
                 found @ (Ok(()) | Err(ManageError::NotCached)) => {
                     cache.manage().check_reach().and(found).map(done("found evictable"))
                 }
                 Err(refusal) => Err(refusal),
             },
-            Action::Evict => match check_evictable(&cache, digest, is_wanted) {
+            Action::Evict => match check_evictable(&cache, digest, is_declared, is_wanted) {
                 // The disk may have kept it at an earlier try.
                 Ok(()) | Err(ManageError::NotCached) => {
                     let outcome = cache.manage().evict(digest);
@@ -237,10 +238,16 @@ fn wish_of(action: Action, digest: Digest) -> Option<(Subject, Wish)> {
 
 /// A load that is still queued has nothing in the cache, but would bring the version straight back.
 /// It is looked for after the listing, which may wait for a search.
-fn check_evictable(cache: &Cache, digest: Digest, is_wanted: impl Fn() -> bool) -> Result<(), ManageError> {
+fn check_evictable(
+    cache: &Cache,
+    digest: Digest,
+    is_declared: bool,
+    is_wanted: impl Fn() -> bool,
+) -> Result<(), ManageError> {
     match cache.manage().list().into_iter().find(|version| version.model.digest == digest) {
         Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
         Some(version) if version.pinned => Err(ManageError::Pinned),
+        _ if is_declared => Err(ManageError::Pinned),
         _ if is_wanted() => Err(ManageError::Loading),
         Some(_) => Ok(()),
         None => Err(ManageError::NotCached),

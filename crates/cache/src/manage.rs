@@ -171,7 +171,9 @@ impl Manager {
         let model = ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         drop(ledger);
         let written = self.change_pins(move |list, _, now| edit(list, model.name, now));
-        written.inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
+        written
+            .map(|()| self.pins.hold_in(&mut self.ledger.lock()))
+            .inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
     }
 
     /// Blocks, but not for long.

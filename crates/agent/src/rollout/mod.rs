@@ -134,8 +134,10 @@ impl Rollouts {
 
     /// Ends the attempts that had yet to begin, or the room that an eviction frees could bring its version back.
     pub fn handle_eviction(&self, digest: Digest, given: Instant) {
-        for ours in self.ours.lock().iter().filter(|it| it.rollout.model.digest == digest && it.heard < given)
-        {
+        let ends = |it: &&Arc<Ours>| {
+            it.rollout.model.digest == digest && it.heard < given && !self.wants_a_pin(&it.rollout)
+        };
+        for ours in self.ours.lock().iter().filter(ends) {
             let cause = "it was evicted before it was staged; prefetch it again";
             let evicted = crate::refusal(&self.me, RefusalKind::Failed, &ours.rollout.model, cause);
             let mut state = ours.state.lock();
@@ -188,7 +190,8 @@ impl Rollouts {
             let new =
                 || Arc::new(Ours { rollout: rollout.clone(), heard: Instant::now(), is_withdrawn, state });
             let it = known.remove(&rollout.id).unwrap_or_else(new);
-            it.is_withdrawn.store(wanted.has_withdrawn(rollout, &self.me), Relaxed);
+            it.is_withdrawn
+                .store(!self.wants_a_pin(rollout) && wanted.has_withdrawn(rollout, &self.me), Relaxed);
             ours.push(it);
         }
     }
@@ -219,6 +222,7 @@ impl Rollouts {
         self.cache.rank_prefetches(planned.map(|(it, _)| Prefetch {
             version: it.rollout.model.digest,
             placement: it.placement(),
+            is_pinned: it.rollout.pin,
             part: it.state.lock().part.as_ref().map(|(_, part)| part.clone()),
         }));
         let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));

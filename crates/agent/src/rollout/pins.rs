@@ -9,7 +9,7 @@ use std::{
 };
 
 use chainload_cache::{ManageError, Manager};
-use chainload_client::{RefusalKind, Tier};
+use chainload_client::{RefusalKind, Tier, status::Rollout};
 use chainload_model::Digest;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -27,6 +27,16 @@ impl Rollouts {
     /// Whether a declaration would pin it again.
     pub fn keeps_pinned(&self, digest: Digest) -> bool {
         self.to_pin.borrow().iter().flatten().any(|it| it.rollout.model.digest == digest)
+    }
+
+    /// Whether it is declared with a pin, be that in place yet or not.
+    pub fn forbids_evicting(&self, digest: Digest) -> bool {
+        self.ours.lock().iter().any(|it| it.rollout.model.digest == digest && self.wants_a_pin(&it.rollout))
+    }
+
+    /// Only `apply` ends such a rollout. So a node refuses to evict its version, and no eviction withdraws it.
+    pub(super) fn wants_a_pin(&self, rollout: &Rollout) -> bool {
+        rollout.pin && self.may_pin
     }
 
     /// Says which rollouts are to have their pins.

@@ -12,7 +12,7 @@ use crate::{
         contents::ReplicaId,
         entry::{Entry, Purpose},
         layout::Sizes,
-        need::Reason,
+        need::{Keep, Reason},
         plan::{Need, RoomPlan},
     },
     queue::{Delay, MAKING_ROOM, WaitKind},
@@ -58,10 +58,12 @@ impl Item {
             let keeps = ledger.keeps((version, entry));
             let own = keeps.iter().filter(|it| it.reason == Reason::Leased && is_own(entry, &it.part));
             let mut own = Vec::from_iter(own.map(|it| &*it.part));
-            let is_pinned = version.pinned && keeps.iter().any(|it| it.reason == Reason::Pinned);
-            let pinned = is_pinned.then(|| Part::of_chunks(&version.manifest, entry.replica.held()));
+            let pins = keeps.iter().filter(|it| version.pinned && it.reason == Reason::Pinned);
+            let held_of = |it: &Keep| it.part.chunks().common(&entry.replica.held());
+            let pinned = Vec::from_iter(pins.map(|it| Part::of_chunks(&version.manifest, held_of(it))));
+            let is_pinned = |it: &&Arc<Part>| pinned.iter().any(|all| it.chunks().is_subset(all.chunks()));
             own.extend(&pinned);
-            own.extend(entry.ready_parts().last().filter(|_| is_pinned).map(|it| &**it));
+            own.extend(entry.ready_parts().filter(is_pinned).last().map(|it| &**it));
             if !own.is_empty() {
                 let [space, growth] = entry.kept_by(&own, part);
                 kept = kept + space;

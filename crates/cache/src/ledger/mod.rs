@@ -15,7 +15,10 @@ pub(crate) mod rise;
 pub(crate) mod trim;
 pub(crate) mod version;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use chainload_model::{ChunkId, ChunkSet, DifferenceName, Digest, ModelRef, Part};
 use tokio::sync::{broadcast, watch};
@@ -51,6 +54,8 @@ pub struct Ledger<M: TierBackend> {
     withheld: Withheld,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
+    /// Those of them that only a declaration has asked for. They keep just the declared parts.
+    pub(crate) declared_pins: BTreeSet<Digest>,
     /// For each tier, whether a list that is lost may pin its copies.
     pub(crate) pins_unknown: [bool; 3],
     pub(crate) queue: Queue,
@@ -79,6 +84,7 @@ impl<M: TierBackend> Ledger<M> {
             unread: Vec::new(),
             withheld: Withheld::default(),
             pins: BTreeMap::new(),
+            declared_pins: BTreeSet::new(),
             pins_unknown: [false; 3],
             queue: Queue::default(),
             policy,

@@ -75,7 +75,11 @@ impl<M: TierBackend> Ledger<M> {
         // Only those who are inside such a copy still need it.
         let is_superseded = version.is_superseded(entry);
         if !is_superseded && !version.is_difference() && self.may_be_pinned(digest, entry.charge) {
-            keep(&replica.whole, Reason::Pinned);
+            let is_declared = self.declared_pins.contains(&digest) && !self.pins_unknown.contains(&true);
+            match self.ranking.pinned_parts(digest).filter(|_| is_declared) {
+                Some(parts) => parts.into_iter().for_each(|part| keep(part, Reason::Pinned)),
+                None => keep(&replica.whole, Reason::Pinned),
+            }
         }
         entry.leased_parts().for_each(|part| keep(part, Reason::Leased));
         for (purpose, part) in entry.claims() {

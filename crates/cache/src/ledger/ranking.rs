@@ -20,11 +20,13 @@ pub struct Prefetch {
     pub placement: Placement,
     /// Until it is known, any of the version may be meant.
     pub part: Option<Arc<Part>>,
+    /// It is declared with a pin.
+    pub is_pinned: bool,
 }
 
 impl From<(Digest, Placement)> for Prefetch {
     fn from((version, placement): (Digest, Placement)) -> Self {
-        Self { version, placement, part: None }
+        Self { version, placement, part: None, is_pinned: false }
     }
 }
 
@@ -45,6 +47,12 @@ impl Ranking {
     pub fn of_version(&self, version: Digest, on_disk: bool) -> impl Iterator<Item = (Rank, &Prefetch)> {
         let all = self.0.get(&version).into_iter().flatten();
         all.filter(move |it| it.1.placement.is_disk() == on_disk).map(|(rank, it)| (*rank, it))
+    }
+
+    /// The parts that are declared with a pin. `None` unless there are some, and all are known.
+    pub fn pinned_parts(&self, version: Digest) -> Option<Vec<&Arc<Part>>> {
+        let pinned = self.0.get(&version)?.iter().filter(|it| it.1.is_pinned);
+        pinned.map(|it| it.1.part.as_ref()).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())
     }
 
     /// Of a load that asks for room. If it may be any of several, it has the lowest of their ranks.

@@ -174,6 +174,7 @@ impl Pins {
         ledger.pins_unknown =
             Tier::ALL.map(|tier| here.get(&tier).is_some_and(|it| it.has_pins && list.is_behind(it)));
         ledger.next_id = ledger.next_id.max(list.first_free_id());
+        ledger.declared_pins = list.declared_pins().collect();
         list.pins().for_each(|(digest, name)| ledger.add_pin(ModelRef { name: name.clone(), digest }));
     }
 

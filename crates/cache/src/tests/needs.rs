@@ -23,6 +23,7 @@ pub fn rank<'a>(cache: &Cache, highest_first: impl IntoIterator<Item = &'a Reque
         version: it.manifest.digest(),
         placement: it.placement,
         part: it.part.clone(),
+        is_pinned: false,
     }));
 }
 
@@ -532,4 +533,21 @@ async fn two_leased_parts_beside_staged_files_do_not_take_turns_on_disk() {
         cache.tidy();
         settle(&cache);
     }
+}
+
+#[test]
+fn a_pinned_version_whose_parts_lie_in_two_copies_loads_whole() {
+    let test = async {
+        let (node, a) = (Node::new([room(5), room(8), 0]), model("a"));
+        let cache = node.open();
+        load(&cache, &a, &to(ACCEL, part(&a, 0..3, &[]))).await;
+        load(&cache, &a, &to(Placement::Only(Tier::Ram), part(&a, 3..9, &[]))).await;
+        cache.manage().pin(a.digest()).unwrap();
+        let whole = Request { no_wait: true, ..a.request(Placement::Memory) };
+        let refusal = cache.admit(whole.clone(), |_| {}).await.err();
+        cache.manage().unpin(a.digest()).unwrap();
+        assert!(cache.admit(whole, |_| {}).await.is_ok(), "it fits with no pin");
+        assert!(refusal.is_none(), "{refusal:?}");
+    };
+    chainload_abilities::known_bug("D6d", "own: Some(Pinned)", || super::rot::block_on(test));
 }

@@ -199,3 +199,46 @@ fn a_pinned_declaration_gives_way_to_a_higher_one_and_comes_back_after_it() -> R
     assert!(cached(&cluster, 0, &low)["pinned"] == true && cached(&cluster, 0, &high).is_null());
     Ok(())
 }
+
+#[test]
+fn a_pinned_declaration_outlasts_the_eviction_that_it_refuses() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    assert_eq!(apply(&cluster, &pinned(&[&model]))?.0, 0);
+    assert_eq!(outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?.0, 76);
+    cluster.start_agents([1])?;
+    wait_until("a new node has pinned it", || cached(&cluster, 1, &model)["pinned"] == true)?;
+    wait_until("both say so", || printed(&cluster, 0, &["status"]).is_ok_and(|it| it.contains("2 of 2")))
+}
+
+#[test]
+fn one_that_has_yielded_refuses_an_eviction_too_since_it_would_come_back() -> Result<()> {
+    let (cluster, [higher, lower]) = tight_node()?;
+    apply(&cluster, &pinned(&[&higher, &lower]))?;
+    assert_eq!(outcome(&cluster, 0, &["evict", &lower.reference, "--fleet"])?.0, 76);
+    Ok(())
+}
+
+#[test]
+fn a_declared_pin_keeps_only_its_part_and_an_operators_keeps_all() -> Result<()> {
+    for has_operator in [false, true] {
+        let (cluster, [other, _]) = tight_node()?;
+        std::fs::create_dir(cluster.store_dir().join("staged"))?;
+        for (name, bytes) in [("old", 1_500_000), ("new", 500_000)] {
+            std::fs::write(cluster.store_dir().join("staged").join(name), vec![7; bytes])?;
+        }
+        let staged = cluster.publish_folder("staged", "staged", 100_000)?;
+        for part in ["old", "new"] {
+            assert_eq!(apply(&cluster, &format!("{}only = ['{part}']", pinned(&[&staged])))?.0, 0);
+        }
+        if has_operator {
+            printed(&cluster, 0, &["pin", &staged.reference])?;
+        }
+        let (code, said) = outcome(&cluster, 0, &["run", &other.reference, "--no-wait", "--", "true"])?;
+        assert_eq!(code, if has_operator { 75 } else { 0 }, "{said}");
+        let held = cached(&cluster, 0, &staged)["tiers"]["ram"].clone();
+        assert_eq!(held, if has_operator { 2_000_000 } else { 500_000 });
+    }
+    Ok(())
+}
