@@ -58,6 +58,7 @@ SmolLM2-135M, 272 MB, from a mirror of the hub, on a shared machine of 32 cores 
 | the same by digest, before this work | 21.6, 27.9, 31.5 | |
 
 Three later rounds, at a like load, gave 17.7, 18.8 and 23.7 ms by name, and 14.0, 14.7 and 21.1 by digest.
+At a load of 90, three rounds of 41 by name had medians of 30, 34 and 44 ms, and their quickest runs took 18, 14 and 13. A trace showed no sleep and no sync.
 A cached run by name adds a lookup in the store and a view on a disk to a start that already runs three programs. It has not been timed on a quiet machine.
 
 SGLang 1.0.2 ran on a CPU, beside vLLM's packages, with `--device cpu --attention-backend torch_native` and the manual's recipe. After a move of the tag, and after a rollback, its log-probabilities equalled a fresh

@@ -194,6 +194,25 @@ def test_the_lease_ends_once_the_engine_is_ready_and_uses_no_file(
     assert run.wait() == 0
 
 
+def test_gc_keeps_the_version_of_an_engine_that_has_released_it(cluster: Cluster) -> None:
+    agent, ref = cluster.add_agent(), cluster.publish("m", {"weights": os.urandom(BYTES)})
+
+    def would_keep() -> bool:
+        words = ["--keep=0", "--grace=0s", "--single-agent", "--dry-run", "--json", "--store", cluster.store]
+        return "in_use" in agent.command("gc", *words, check=True).stdout
+
+    run, _ = start_engine(agent, ref)
+    tell(run, "pass")
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+    wait_until(would_keep)
+    agent.kill()
+    agent.start()
+    wait_until(would_keep)
+    run.stdin.close()
+    assert run.wait() == 0
+    wait_until(lambda: not would_keep())
+
+
 @pytest.mark.parametrize(
     ("words", "cause"),
     [

@@ -1,5 +1,6 @@
 //! The handle on an agent: requests, deadlines and retries.
 
+mod listed;
 mod load;
 mod operate;
 mod resolve;

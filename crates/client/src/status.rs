@@ -114,7 +114,7 @@ pub struct LinkStatus {
     pub losses: u64,
 }
 
-/// A server that follows a tag, in its own words.
+/// A server that follows a tag, or has given up its lease, in its own words.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Server {
     pub tag: String,

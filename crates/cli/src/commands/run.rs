@@ -226,7 +226,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let readiness =
         args.ready_url.map(|url| Readiness { url, agent: client.clone(), model: models[0].clone() });
-    let to_release = args.release_when_ready.then(|| leases.clone());
+    let to_release = args.release_when_ready.then(|| (leases.clone(), client.clone(), models.clone()));
     let on_change = args.on_change.map(|command| OnChange {
         agent: client,
         tag: versions[0].model.clone(),
@@ -241,8 +241,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let is_ready = readiness.is_none_or(|it| it.wait().is_ok());
         // If the weights never come, the supervisor stops the command.
         let has_weights = || arriving.iter().all(|it| it.wait(None, |_| {}).is_ok());
-        if let Some(leases) = to_release.filter(|_| is_ready && has_weights()) {
-            release_when_ready::release(&leases, &command);
+        if let Some((leases, agent, models)) = to_release.filter(|_| is_ready && has_weights()) {
+            release_when_ready::release(&leases, &command, &agent, &models);
         }
         on_change.filter(|_| has_weights()).map_or((), |it| it.follow())
     });

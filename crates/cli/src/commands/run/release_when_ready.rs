@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_client::Lease;
+use chainload_client::{Client, Lease, ModelRef, status::Server};
 
 use super::{held::Leases, supervisor::descendants::Descendants};
 use crate::output;
@@ -32,7 +32,7 @@ struct Files {
     names: Vec<(String, Vec<String>)>,
 }
 
-pub fn release(leases: &Leases, command: &Descendants) {
+pub fn release(leases: &Leases, command: &Descendants, agent: &Client, models: &[ModelRef]) {
     let (files, mut pause) = (Files::of(&leases.all()), FIRST_PAUSE);
     while let Some(obstacle) = files.used_by(command) {
         if pause == FIRST_PAUSE {
@@ -45,11 +45,25 @@ pub fn release(leases: &Leases, command: &Descendants) {
     if let Err(error) = leases.all().iter().try_for_each(|it| it.look_last()) {
         return leases.fail(error);
     }
-    let ended = leases.all().into_iter().try_for_each(|it| leases.end(it.as_fd().as_raw_fd()));
-    match ended {
+    let end = || leases.all().into_iter().try_for_each(|it| leases.end(it.as_fd().as_raw_fd()));
+    match models.iter().try_for_each(|it| keep_listed(it, agent, leases)).and_then(|()| end()) {
         Ok(()) => output::note("the command is ready, and its lease has ended"),
         Err(error) => output::note(format_args!("warning: cannot end the command's lease: {error}")),
     }
+}
+
+/// With no lease, `gc` would take the version for unused, and might delete its only copy.
+fn keep_listed(model: &ModelRef, agent: &Client, leases: &Leases) -> io::Result<()> {
+    let note = Some("has released its lease".into());
+    let (server, agent) =
+        (Server { tag: "-".into(), model: model.clone(), before: None, note }, agent.clone());
+    // While a thread has these, `run` stays for an engine whose launcher has ended.
+    let leases = leases.clone();
+    let report = move || {
+        let _leases = leases;
+        agent.keep_listed(&server)
+    };
+    thread::Builder::new().spawn(report).map(drop)
 }
 
 impl Files {

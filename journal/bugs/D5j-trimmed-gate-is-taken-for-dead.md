@@ -1,4 +1,4 @@
-# D5h. A gate that a trim has ended is taken for dead
+# D5j. A gate that a trim has ended is taken for dead
 Status: fixed
 
 **How it showed.** With no fault, an agent that was short of room logged "a gate has died" about 25 times in 105 s, each time after a trim. No reader was seen to be harmed.
