@@ -157,6 +157,6 @@ pub(crate) fn clear_away(gate: &Gate, replica: &TierPath) {
 }
 
 fn place_of(replica: &TierPath) -> Place {
-    let name = replica.file_name().expect("a folder has a name").to_string_lossy().into_owned();
+    let name = replica.shown().file_name().expect("a folder has a name").to_string_lossy().into_owned();
     Place { root: replica.shown_root().into(), name }
 }
