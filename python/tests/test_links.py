@@ -1,4 +1,4 @@
-"""Nodes with several cards. These count bytes and not seconds, so a busy machine does not fail them."""
+"""Nodes with several cards. Most count bytes and not seconds, so a busy machine does not fail them."""
 
 import json
 import os
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, require, wait_until
+from conftest import BINARY, known_bug, require, wait_until
 
 sys.path.append(str(Path(__file__).parents[2] / "testing/machines"))
 import links
@@ -19,10 +19,10 @@ RATE, SIZE = 8e6, 96_000_000
 
 
 @pytest.fixture
-def fleet() -> Iterator[links.Fleet]:
+def fleet(request: pytest.FixtureRequest) -> Iterator[links.Fleet]:
     require("root", os.geteuid() == 0)
     require("mount", subprocess.run(["unshare", "--net", "--mount", "true"]).returncode == 0)
-    with links.fleet(BINARY, 2, 4, RATE) as it:
+    with links.fleet(BINARY, getattr(request, "param", 2), 4, RATE) as it:
         yield it
 
 
@@ -85,6 +85,52 @@ def test_cards_that_drop_large_packets_give_way_to_the_nodes_own_address(fleet: 
     fleet.publish(SIZE // 2, "256KiB")
     fleet.load()
     assert sum(counts(fleet, "losses")) > 0 == sum(counts(fleet))
+
+
+@pytest.mark.parametrize("fleet", [3], indirect=True)
+def test_a_node_that_restarts_with_its_own_card_dead_holds_up_no_other_rack(fleet: links.Fleet) -> None:
+    """Node 1 shares the holder's rack, and node 2 does not. The store has lost the files."""
+
+    def launch(node: int) -> subprocess.Popen[bytes]:
+        flags = [f"--listen=10.0.0.{node + 1}:7400", f"--domain=rack{node // 2}"]
+        return fleet.launch(node, *flags, "--interfaces=eth0,eth1,eth2,eth3")
+
+    def wait() -> float:
+        words = [
+            BINARY,
+            "run",
+            f"--socket={fleet.dir}/1/socket",
+            "--timeout=60s",
+            fleet.version,
+            "--",
+            "true",
+        ]
+        with subprocess.Popen(words) as other:
+            began = time.monotonic()
+            said = fleet.command(2, "run", "--timeout=60s", fleet.version, "--", "echo", "held")
+            other.kill()
+        assert said == "held\n"
+        return time.monotonic() - began
+
+    def publish() -> None:
+        fleet.publish(SIZE, "1MiB")
+        for file in fleet.dir.glob("store/*/weights"):
+            file.unlink()
+
+    fleet.wire(is_one_subnet=False)
+    agents = [launch(node) for node in range(3)]
+    fleet.meet()
+    publish()
+    usual = wait()
+    publish()
+    fleet.switch.shell("ip link set p1-0 down")
+    agents[1].kill()
+    agents[1].wait()
+    launch(1)
+    wait_until(lambda: fleet.command(1, "ls", "--json"))
+    waited = wait()
+    with known_bug("P6h", "it was held up"):
+        assert waited < usual + 10, "it was held up"
 
 
 def test_a_nearer_machine_with_the_address_of_a_peers_card_does_not_take_its_calls(

@@ -99,10 +99,18 @@ class Fleet:
         named = ["--interfaces=" + ",".join(f"eth{card}" for card in range(links))] * (links > 0)
         for node in range(len(self.nodes)):
             addresses = [f"--listen={listen.format(node + 1)}", f"--advertise=10.0.0.{node + 1}:7400"]
-            with (self.dir / f"{node}.log").open("w") as log:
-                agent = subprocess.Popen(self.agent(node, *addresses, *named, *flags), stderr=log)
-            self.stack.enter_context(agent)
-            self.stack.callback(agent.kill)
+            self.launch(node, *addresses, *named, *flags)
+        self.meet()
+
+    def launch(self, node: int, *flags: str) -> subprocess.Popen[bytes]:
+        with (self.dir / f"{node}.log").open("w") as log:
+            agent = subprocess.Popen(self.agent(node, *flags), stderr=log)
+        self.stack.enter_context(agent)
+        self.stack.callback(agent.kill)
+        return agent
+
+    def meet(self) -> None:
+        """Waits until each node knows of all."""
         for node in range(len(self.nodes)):
             while len(json.loads(self.command(node, "status", "--json") or "{}").get("nodes", [])) < len(
                 self.nodes
