@@ -1,4 +1,4 @@
-use std::{io, path::PathBuf};
+use std::{error::Error, io, path::PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RegistryError {
@@ -12,4 +12,8 @@ pub enum RegistryError {
     Kubernetes(String),
     #[error("it did not confirm the change, which may yet take effect ({0})")]
     Unconfirmed(Box<Self>),
+}
+
+pub fn root_cause(error: &(dyn Error + 'static)) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
 }

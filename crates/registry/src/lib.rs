@@ -163,11 +163,6 @@ impl Registry {
         Ok(roster)
     }
 
-    /// Those who are registered: by domain, then by seniority.
-    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
-        Ok(self.roster().await?.registered)
-    }
-
     /// `None` until the registry has answered. The last value stands while it is down.
     pub fn watch_wishes(&self) -> watch::Receiver<Option<Wishes>> {
         self.0.keeper.wishes.subscribe()

@@ -21,7 +21,7 @@ const DEBOUNCE: Duration = Duration::from_millis(500);
 pub(crate) const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) fn recall(dir: &Path, me: &Peer) -> Option<View> {
-    let view = View::decode(&read(dir, FILE)??)?;
+    let view: View = decode(&read(dir, FILE)??)?;
     // A view of ourselves alone may be a guess, and is no reason to stop waiting for etcd sooner.
     let knows_others = view.members.iter().chain(&view.seats).any(|peer| peer.node != me.node);
     (knows_others && view.members.iter().all(|peer| peer.domain == me.domain)).then_some(view)
@@ -30,7 +30,7 @@ pub(crate) fn recall(dir: &Path, me: &Peer) -> Option<View> {
 pub(crate) async fn keep(dir: PathBuf, mut views: watch::Receiver<Option<View>>) {
     while views.changed().await.is_ok() {
         tokio::time::sleep(DEBOUNCE).await;
-        let Some(bytes) = views.borrow_and_update().as_ref().map(View::encode) else { continue };
+        let Some(bytes) = views.borrow_and_update().as_ref().map(encode) else { continue };
         if let Err(error) = save(dir.clone(), FILE, bytes).await {
             tracing::warn!(dir = %dir.display(), %error, "cannot remember peers for a restart");
         }
@@ -67,14 +67,4 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         return None;
     }
     serde_json::from_str(json).ok()
-}
-
-impl View {
-    pub fn encode(&self) -> Vec<u8> {
-        encode(self)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode(bytes)
-    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use chainload_model::{DifferenceName, Digest, FileEntry, Manifest, ModelRef};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::{
     Location, Store, StoreError, VersionRecord,
@@ -30,21 +30,12 @@ impl Store {
     /// Fails if a file is gone, or cut short, in every place of the version. A place that is in doubt counts as sound.
     pub async fn check_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
         let record = self.record(model).await?;
-        let check = |file: FileEntry| {
-            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
-            async move {
-                let mut losses = Vec::new();
-                for path in paths {
-                    match self.look_for(&path, file.size).await {
-                        Err(loss) if is_loss(&loss) => losses.push(loss),
-                        _ => return Ok(()),
-                    }
-                }
-                Err(losses.remove(0))
-            }
+        let look = |path: String, size| async move {
+            self.look_for(&path, size)
+                .await
+                .or_else(|error| if is_loss(&error) { Err(error) } else { Ok(()) })
         };
-        let files = manifest.files().iter().filter(|file| file.size > 0).cloned();
-        stream::iter(Vec::from_iter(files)).map(check).buffer_unordered(FILES_AT_ONCE).try_collect().await
+        find_each(&record, manifest, look).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
     /// Like [`Self::check_files`], but it also fails if a file is in doubt. It calls `on_file` for each that it confirms.
@@ -55,27 +46,9 @@ impl Store {
         on_file: impl Fn(),
     ) -> Result<(), StoreError> {
         let record = retrying(|| self.record(model)).await?;
-        let confirm = |file: FileEntry| {
-            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
-            async move {
-                let mut errors = Vec::new();
-                for path in paths {
-                    match self.confirm_file(&path, file.size).await {
-                        Ok(()) => return Ok(()),
-                        Err(error) => errors.push(error),
-                    }
-                }
-                // It is lost only if no place is in doubt.
-                errors.into_iter().min_by_key(is_loss).map_or(Ok(()), Err)
-            }
-        };
-        let files = Vec::from_iter(manifest.files().iter().filter(|file| file.size > 0).cloned());
-        stream::iter(files)
-            .map(confirm)
-            .buffer_unordered(CONFIRMATIONS_AT_ONCE)
-            .inspect(|_| on_file())
-            .try_collect()
-            .await
+        let look = |path: String, size| async move { self.confirm_file(&path, size).await };
+        let found = find_each(&record, manifest, look).buffer_unordered(CONFIRMATIONS_AT_ONCE);
+        found.inspect(|_| on_file()).try_collect().await
     }
 
     async fn confirm_file(&self, path: &str, size: u64) -> Result<(), StoreError> {
@@ -187,6 +160,27 @@ impl Store {
             place => Ok(Some(place?).filter(|place: &Location| place.check().is_ok())),
         }
     }
+}
+
+/// For each file that has bytes, the work of trying its places until `look` accepts one.
+fn find_each<F: Future<Output = Result<(), StoreError>>>(
+    record: &VersionRecord,
+    manifest: &Manifest,
+    look: impl Fn(String, u64) -> F + Copy,
+) -> impl Stream<Item = impl Future<Output = Result<(), StoreError>>> {
+    let paths = |file: &FileEntry| Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
+    let files = manifest.files().iter().filter(|file| file.size > 0).map(|file| (paths(file), file.size));
+    stream::iter(Vec::from_iter(files)).map(move |(paths, size)| async move {
+        let mut errors = Vec::new();
+        for path in paths {
+            match look(path, size).await {
+                Ok(()) => return Ok(()),
+                Err(error) => errors.push(error),
+            }
+        }
+        // It is lost only if no place is in doubt.
+        errors.into_iter().min_by_key(is_loss).map_or(Ok(()), Err)
+    })
 }
 
 fn is_loss(error: &StoreError) -> bool {

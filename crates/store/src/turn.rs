@@ -10,11 +10,7 @@ use object_store::{
     path::Path,
 };
 
-use crate::{
-    Store, StoreError,
-    backend::{Backend, deletion::can_match},
-    layout::parse_path,
-};
+use crate::{Store, StoreError, backend::Backend, layout::parse_path};
 
 pub struct Turn<'a> {
     store: &'a Store,
@@ -80,4 +76,9 @@ impl<'a> Turn<'a> {
         let now = objects.head(&self.path).await.ok()?.e_tag.filter(|it| Some(it) == old.e_tag.as_ref())?;
         Some(PutMode::Update(UpdateVersion { e_tag: Some(now.trim_matches('"').into()), ..old.clone() }))
     }
+}
+
+/// A weak ETag, as a proxy that compresses gives, meets no `If-Match`.
+fn can_match(e_tag: &str) -> bool {
+    !e_tag.starts_with("W/")
 }

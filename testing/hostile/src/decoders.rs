@@ -9,7 +9,7 @@ use chainload_client::{
     status::NodeStatus,
 };
 use chainload_model::{Digest, Manifest, ModelRef};
-use chainload_registry::{Peer, View};
+use chainload_registry::{Peer, View, memory};
 use chainload_relay::{Hello, LenderReply};
 use chainload_store::{Location, Tag, VersionRecord, is_source};
 use chainload_wire::frame;
@@ -150,15 +150,16 @@ fn catalog_seeds() -> Vec<Vec<u8>> {
 
 fn peers(bytes: &[u8]) -> bool {
     let sealed = [format!("{}\n", Digest::of(bytes)).as_bytes(), bytes].concat();
-    let view = View::decode(bytes).or_else(|| View::decode(&sealed));
-    view.inspect(|view| assert_eq!(View::decode(&view.encode()).as_ref(), Some(view))).is_some()
+    let view = memory::decode::<View>(bytes).or_else(|| memory::decode(&sealed));
+    view.inspect(|view| assert_eq!(memory::decode::<View>(&memory::encode(view)).as_ref(), Some(view)))
+        .is_some()
 }
 
 fn peers_seeds() -> Vec<Vec<u8>> {
     let peer =
         |addr: &str| Peer { node: "n".into(), domain: "d".into(), addr: addr.parse().expect("an address") };
     let view = View { members: vec![peer("10.0.0.1:7400")], seats: vec![peer("[::1]:7400")] };
-    vec![view.encode(), json!(view).to_string().into_bytes()]
+    vec![memory::encode(&view), json!(view).to_string().into_bytes()]
 }
 
 /// What the seeds' first frames decode to.

@@ -12,7 +12,6 @@
 
 mod members;
 mod record;
-mod uses;
 
 use std::{
     fs::{self, File},
@@ -21,7 +20,7 @@ use std::{
     path::{Path, PathBuf},
     pin::pin,
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use async_trait::async_trait;
@@ -199,11 +198,21 @@ impl Driver for Directory {
     }
 
     async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>, RegistryError> {
-        self.read_times(names.into()).await
+        let paths = Vec::from_iter(names.iter().map(|it| self.root.join("uses").join(it)));
+        self.look(move |_| paths.iter().map(|it| time_of(it)).collect()).await
     }
 
     async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError> {
-        self.raise_time(name.into(), time, enough).await
+        let name = name.to_owned();
+        self.look(move |root| {
+            let folder = root.join("uses");
+            if time_of(&folder.join(&name))?.is_some_and(|it| it >= enough) {
+                return Ok(());
+            }
+            fs::create_dir_all(&folder)?;
+            File::create(folder.join(name))?.set_modified(UNIX_EPOCH + Duration::from_secs_f64(time))
+        })
+        .await
     }
 
     async fn earlier_rollouts(&self) -> Result<Record, RegistryError> {
@@ -232,6 +241,11 @@ fn if_there<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
+}
+
+fn time_of(path: &Path) -> io::Result<Option<f64>> {
+    let Some(found) = if_there(path.metadata())? else { return Ok(None) };
+    Ok(Some(found.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()))
 }
 
 fn number_of(path: &Path) -> Option<u64> {

@@ -17,6 +17,7 @@ use super::{
     keys,
     messages::{KeyValue, Range, Ranged},
 };
+use crate::error::root_cause;
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const DELETE: &str = "/etcdserverpb.KV/DeleteRange";
@@ -157,10 +158,6 @@ pub async fn within<T>(
 
 pub fn describe(status: &Status) -> String {
     status.source().map_or_else(|| status.message().to_owned(), root_cause)
-}
-
-pub fn root_cause(error: &(dyn Error + 'static)) -> String {
-    error.source().map_or_else(|| error.to_string(), root_cause)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::transport::{Channel, Endpoint};
 
-use super::client::root_cause;
+use crate::error::root_cause;
 
 /// A member or an address that has not accepted by now is raced against the next.
 pub const HEAD_START: Duration = Duration::from_millis(250);

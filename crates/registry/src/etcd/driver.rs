@@ -26,6 +26,8 @@ use crate::{
 
 /// Earlier releases had room for this many bytes of rollouts.
 const MOST_EARLIER_BYTES: usize = 1 << 20;
+/// Well under etcd's limit on the steps of a transaction.
+const READ_AT_ONCE: usize = 100;
 
 #[async_trait]
 impl Driver for Etcd {
@@ -98,11 +100,33 @@ impl Driver for Etcd {
     }
 
     async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>, RegistryError> {
-        self.read_times(names).await
+        let mut times = Vec::new();
+        for names in names.chunks(READ_AT_ONCE) {
+            let reads = names.iter().map(|it| Range::only(&keys::time_of_use(it)).into());
+            let done: TxnDone = self.send(TXN, Txn::always(reads.collect())).await?;
+            let found =
+                Vec::from_iter(done.steps.into_iter().filter_map(|it| it.ranged).flat_map(|it| it.kvs));
+            let find = |key: String| found.iter().find(|it| it.key == key.as_bytes()).and_then(keys::time_in);
+            times.extend(names.iter().map(|it| find(keys::time_of_use(it))));
+        }
+        Ok(times)
     }
 
+    /// The write has a condition, so a late copy of it lowers nothing.
     async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError> {
-        self.raise_time(name, time, enough).await
+        let key = keys::time_of_use(name);
+        loop {
+            let Ranged { kvs, .. } = self.send(RANGE, Range::only(&key)).await?;
+            if kvs.first().and_then(keys::time_in).is_some_and(|it| it >= enough) {
+                return Ok(());
+            }
+            let is_unchanged = Compare::modified(&key, kvs.first().map_or(0, |it| it.mod_revision));
+            let put = Put { key: key.clone(), value: time.to_string(), lease: 0 };
+            let done: TxnDone = self.send(TXN, Txn::only_if(is_unchanged, vec![put.into()])).await?;
+            if done.succeeded {
+                return Ok(());
+            }
+        }
     }
 
     /// Deletes a key that is never there. That takes the right to write, and changes nothing.

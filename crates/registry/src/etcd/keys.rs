@@ -7,6 +7,7 @@
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/recent/DOMAIN/NODE     LABELS                 under the agent's long lease
 //! /chainload/record                 SEALS JSON             what the fleet should hold
+//! /chainload/uses/NAME              SECONDS                when a version was last used
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
@@ -76,14 +77,12 @@ pub fn put_councillor(chair: String, peer: &Peer, lease: i64) -> Put {
 
 pub fn member(entry: &KeyValue) -> Option<Peer> {
     let (key, addr) = text(entry, MEMBERS)?;
-    let (domain, node) = key.split('\t').next()?.split_once('/')?;
-    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+    peer(key.split('\t').next()?, addr)
 }
 
 pub fn marked(entry: &KeyValue) -> Option<Peer> {
     let (name, addr) = text(entry, RECENT)?.0.split_once('\t')?;
-    let (domain, node) = name.split_once('/')?;
-    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+    peer(name, addr)
 }
 
 pub fn seat(entry: &KeyValue) -> Option<Peer> {
@@ -94,13 +93,26 @@ pub fn seat(entry: &KeyValue) -> Option<Peer> {
 
 pub fn councillor(entry: &KeyValue) -> Option<Peer> {
     let (addr, name) = text(entry, COUNCIL).or_else(|| text(entry, SITES))?.1.split_once(' ')?;
-    let (domain, node) = name.split_once('/')?;
-    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+    peer(name, addr)
+}
+
+pub fn time_of_use(name: &str) -> String {
+    format!("/chainload/uses/{name}")
+}
+
+pub fn time_in(entry: &KeyValue) -> Option<f64> {
+    str::from_utf8(&entry.value).ok()?.parse().ok()
 }
 
 pub fn earlier_rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
     let (key, json) = text(entry, EARLIER_ROLLOUTS)?;
     Some((key.to_owned(), serde_json::from_str(json).ok()?))
+}
+
+/// `name` is `DOMAIN/NODE`.
+fn peer(name: &str, addr: &str) -> Option<Peer> {
+    let (domain, node) = name.split_once('/')?;
+    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
 fn text<'a>(entry: &'a KeyValue, prefix: &str) -> Option<(&'a str, &'a str)> {

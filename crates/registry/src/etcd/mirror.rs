@@ -113,23 +113,23 @@ impl List {
 
     pub fn insert(&mut self, entry: KeyValue, must_stay: bool) {
         self.remove(&entry.key);
-        if self.used_bytes + self.cost(&entry) > self.room_bytes && !must_stay {
+        if self.used_bytes + cost(&entry) > self.room_bytes && !must_stay {
             self.is_cut = true;
             return;
         }
-        self.used_bytes += self.cost(&entry);
+        self.used_bytes += cost(&entry);
         self.entries.insert(entry.key.clone(), entry);
     }
 
     fn remove(&mut self, key: &[u8]) {
         if let Some(entry) = self.entries.remove(key) {
-            self.used_bytes -= self.cost(&entry);
+            self.used_bytes -= cost(&entry);
         }
     }
+}
 
-    fn cost(&self, entry: &KeyValue) -> usize {
-        (entry.key.len() + entry.value.len()).max(PEER_BYTES)
-    }
+fn cost(entry: &KeyValue) -> usize {
+    (entry.key.len() + entry.value.len()).max(PEER_BYTES)
 }
 
 pub fn is_cut_by_etcd(listing: &[KeyValue]) -> bool {

@@ -10,7 +10,6 @@ mod messages;
 mod mirror;
 mod requests;
 mod session;
-mod uses;
 
 use std::{
     convert::Infallible,
@@ -28,12 +27,12 @@ use tonic::{
 
 pub use self::login::EtcdLogin;
 use self::{
-    client::{Client, describe, root_cause},
+    client::{Client, describe},
     liveness::Leases,
     login::Login,
     session::Session,
 };
-use crate::{Peer, RegistryError, publisher::Reporter};
+use crate::{Peer, RegistryError, error::root_cause, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);

@@ -24,7 +24,7 @@ use kube::{
 };
 use tokio::time::timeout;
 
-use crate::{Peer, RegistryError, driver::Stored};
+use crate::{Peer, RegistryError, driver::Stored, error::root_cause};
 
 /// For one request. A heartbeat that is lost leaves time for another.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -141,10 +141,7 @@ async fn ask<T>(request: impl Future<Output = kube::Result<T>>) -> Result<T> {
 fn describe(error: kube::Error) -> RegistryError {
     match &error {
         kube::Error::Api(status) => unavailable(&status.message),
-        _ => {
-            let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
-            unavailable(&causes.last().unwrap_or(&error).to_string())
-        }
+        _ => unavailable(&root_cause(&error)),
     }
 }
 

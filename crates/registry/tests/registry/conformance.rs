@@ -155,7 +155,7 @@ async fn the_first_view_is_complete_and_in_order_of_arrival(service: impl Servic
     let z1 = join(backend, "z1").await;
     assert_eq!(first_view(&z1).await, view(&["z9", "z1"], &["z9", "z/../%2F1"]));
     sees(&z9, &["z9", "z1"], &["z9", "z/../%2F1"]).await;
-    assert_eq!(other.all_members().await.unwrap(), ["z9", "z1", "z/../%2F1"].map(peer));
+    assert_eq!(other.roster().await.unwrap().registered, ["z9", "z1", "z/../%2F1"].map(peer));
 }
 
 async fn the_seat_passes_on_when_its_holder_leaves_or_dies(service: impl Service) {
@@ -164,7 +164,7 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(service: impl Service
     let b1 = join(backend, "b1").await;
     a1.leave().await;
     tokio::task::yield_now().await;
-    assert_eq!(b1.all_members().await.unwrap(), ["a2", "a3", "b1"].map(peer));
+    assert_eq!(b1.roster().await.unwrap().registered, ["a2", "a3", "b1"].map(peer));
     sees(&a3, &["a2", "a3"], &["b1", "a2"]).await;
     drop(a2);
     sees(&a3, &["a3"], &["b1", "a3"]).await;

@@ -27,7 +27,7 @@ async fn in_a_directory_an_agent_that_leaves_in_mid_poll_has_left() {
     });
     a1.leave().await;
     tokio::task::yield_now().await;
-    assert_eq!(b1.all_members().await.unwrap(), []);
+    assert_eq!(b1.roster().await.unwrap().registered, []);
 }
 
 #[tokio::test]
@@ -39,14 +39,14 @@ async fn agents_register_again_in_a_directory_that_is_replaced_or_written_over()
     std::fs::rename(&dir, aside).unwrap();
     let b1 = join(backend, "b1").await;
     until("its seat", || b1.view().borrow().iter().any(|it| it.seats.contains(&peer("a1")))).await;
-    assert_eq!(b1.all_members().await.unwrap(), ["a1", "b1"].map(peer));
+    assert_eq!(b1.roster().await.unwrap().registered, ["a1", "b1"].map(peer));
     assert!(a1.was_lately_forgotten());
 
     // As when a backup is copied in, which has another agent under that number.
     let entry = dir.join("members/a/0000000001");
     std::fs::write(&entry, serde_json::to_vec(&peer("a2")).unwrap()).unwrap();
     let began = tokio::time::Instant::now();
-    while b1.all_members().await.unwrap() != ["a1", "b1"].map(peer) {
+    while b1.roster().await.unwrap().registered != ["a1", "b1"].map(peer) {
         assert!(began.elapsed() < DEADLINE, "it has not registered again");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }

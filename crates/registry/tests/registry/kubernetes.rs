@@ -72,8 +72,8 @@ async fn fleets_in_one_namespace_are_apart_and_deleted_objects_come_back() {
     until("noticing", || a1.was_lately_forgotten()).await;
     let a3 = join(&server.fleet("one"), "a3").await;
     hears(&a3, &json!({"m": 1})).await;
-    assert_eq!(a3.all_members().await.unwrap(), ["a1", "a3"].map(peer));
-    assert_eq!(other.all_members().await.unwrap(), [peer("a2")]);
+    assert_eq!(a3.roster().await.unwrap().registered, ["a1", "a3"].map(peer));
+    assert_eq!(other.roster().await.unwrap().registered, [peer("a2")]);
     assert_eq!(json!(other.read_wishes().await.unwrap()), json!({}));
 }
 

@@ -13,17 +13,20 @@ async fn peers_are_kept_while_etcd_is_down_even_across_a_restart() {
     let (a1, _b1) = (join(&backend, "a1").await, join(&backend, "b1").await);
     let a2 = start(&backend, "a2", Some(state.path()));
     let (file, known) = (state.path().join("peers"), view(&["a1", "a2"], &["a1", "b1"]));
-    until("the save", || std::fs::read(&file).is_ok_and(|bytes| bytes == known.encode())).await;
+    until("the save", || {
+        std::fs::read(&file).is_ok_and(|bytes| bytes == chainload_registry::memory::encode(&known))
+    })
+    .await;
     sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
 
     etcd.kill();
     until("the loss of etcd", || !a1.is_connected()).await;
-    assert!(a1.all_members().await.is_err());
+    assert!(a1.roster().await.is_err());
     drop(a2);
     assert_eq!(first_view(&start(&backend, "a2", Some(state.path()))).await, known);
 
     let rotten = tempfile::tempdir().unwrap();
-    let text = String::from_utf8(known.encode()).unwrap();
+    let text = String::from_utf8(chainload_registry::memory::encode(&known)).unwrap();
     std::fs::write(rotten.path().join("peers"), text.replace("b1", "b7")).unwrap();
     let a3 = start(&backend, "a3", Some(rotten.path()));
     assert_eq!(first_view(&a3).await, view(&["a3"], &["a3"]));
@@ -42,7 +45,7 @@ async fn an_emptied_etcd_is_filled_again_and_nobody_is_forgotten_meanwhile() {
     etcd.empty();
     drop((a1, b1));
     sees(&a2, &["a2", "a1"], &["a2", "b1"]).await;
-    assert_eq!(a2.all_members().await.unwrap(), [peer("a2")]);
+    assert_eq!(a2.roster().await.unwrap().registered, [peer("a2")]);
     let _a3 = join(&backend, "a3").await;
     sees(&a2, &["a2", "a3", "a1"], &["a2", "b1"]).await;
 }

@@ -66,16 +66,16 @@ async fn tls_and_a_password_with_rights_to_our_prefix_alone_are_enough() {
         (EtcdConfig { ca_file: Some(stranger.path().join("ca.pem")), ..right.clone() }, "certificate"),
         (EtcdConfig { cert_file: None, key_file: None, ..right.clone() }, "etcd is unavailable"),
     ] {
-        let error = start(&Backend::Etcd(wrong), "a3", None).all_members().await.unwrap_err();
+        let error = start(&Backend::Etcd(wrong), "a3", None).roster().await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
-    assert_eq!(a2.all_members().await.unwrap(), [peer("a2")]);
+    assert_eq!(a2.roster().await.unwrap().registered, [peer("a2")]);
     assert_eq!(a2.roster().await.unwrap().alarm, None);
 
     // Certificates are read again for each connection.
     let ca = stranger.path().join("ca.pem");
     let renewed = start(&Backend::Etcd(EtcdConfig { ca_file: Some(ca.clone()), ..right }), "a3", None);
-    renewed.all_members().await.unwrap_err();
+    renewed.roster().await.unwrap_err();
     fs::copy(file("ca.pem"), ca).unwrap();
     sees(&a2, &["a2", "a3"], &["a2"]).await;
 }

@@ -3,7 +3,6 @@
 mod acl;
 pub mod bucket;
 pub mod credentials;
-pub mod deletion;
 pub mod directory;
 pub mod folder;
 mod fresh;

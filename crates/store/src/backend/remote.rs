@@ -86,10 +86,6 @@ impl Remote {
         Ok(self.client.objects.clone())
     }
 
-    pub(super) fn single_deletes(&self) -> Option<&dyn ObjectStore> {
-        self.client.single_deletes.as_ref()?.as_deref()
-    }
-
     pub(super) fn multipart(&self) -> Option<&dyn MultipartStore> {
         self.client.multipart.as_deref()
     }
@@ -225,6 +221,23 @@ impl Remote {
     /// Whether the store answers at all.
     async fn probe(&self) -> bool {
         is_answer(self.request(Path::from_iter([OWN_FOLDER, "probe"]), None).await)
+    }
+
+    /// One attempt.
+    pub async fn delete(&self, path: &Path) -> Result<(), StoreError> {
+        let outcome = match self.objects()?.delete(path).await {
+            Err(error) if StoreError::is_unsupported(&error) => {
+                match self.client.single_deletes.as_ref().and_then(|it| it.as_deref()) {
+                    Some(single) => single.delete(path).await,
+                    None => Err(error),
+                }
+            }
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(StoreError::from_objects(path, error)),
+        }
     }
 
     pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {

@@ -45,14 +45,10 @@ impl Store {
                         continue 'places;
                     }
                 }
-                _ = blocking(move || undo_removals(&aside)).await;
+                _ = blocking(move || for_each_aside(&aside, put_back)).await;
             }
         }
     }
-}
-
-fn undo_removals(places: &[PathBuf]) -> io::Result<()> {
-    for_each_aside(places, put_back)
 }
 
 /// Those of these files that such a removal has left aside. Blocks.

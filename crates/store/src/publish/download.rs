@@ -107,7 +107,7 @@ impl Store {
         };
         if outcome.is_err() {
             let begun = std::mem::take(&mut *copy.files.lock());
-            self.discard(&copy.folder, begun.keys()).await?;
+            self.discard(&copy.folder, begun.keys()).await;
         }
         let (path, origins) = (copy.folder.clone(), vec![url.to_owned(), exact]);
         Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origins })

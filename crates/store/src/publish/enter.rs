@@ -44,14 +44,10 @@ impl Store {
         let confirmation = self.date_publishing(&model).await?;
         let mut own = VersionRecord {
             location,
-            fallbacks: Vec::new(),
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
             published_unix_seconds: confirmation.unix_seconds(),
-            first_published_unix_seconds: None,
-            retired_unix_seconds: None,
-            confirmations: None,
-            packs: BTreeSet::new(),
+            ..VersionRecord::default()
         };
         own.add(fallbacks);
         own.encode()?;

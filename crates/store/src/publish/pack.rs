@@ -24,10 +24,6 @@ use crate::{
 /// For each part.
 const SPANS_IN_FLIGHT: usize = 4;
 
-struct Packer<'a> {
-    version: Published<'a>,
-}
-
 impl Store {
     /// Keeps a coded copy of a published version, or mends the one that it has. Returns how many bytes a load then
     /// reads, and how many it would without. `progress` is told the bytes done so far, and the bytes in all.
@@ -38,9 +34,9 @@ impl Store {
     ) -> Result<(u64, u64), StoreError> {
         self.objects()?;
         let version = Published::open(self, model).await?;
-        let manifest = &version.manifest.clone();
+        let manifest = &version.manifest;
         let pack = async {
-            let lens = Packer { version }.write_parts(progress).await?;
+            let lens = version.write_parts(progress).await?;
             if lens.iter().any(|&len| len > 0) {
                 self.write(&index_path(model.digest), PackIndex::encode(lens.iter().copied())).await?;
                 self.rewrite_record(model, retrying(|| self.record(model)).await?).await?;
@@ -52,11 +48,11 @@ impl Store {
     }
 }
 
-impl Packer<'_> {
+impl Published<'_> {
     /// Returns each chunk's packed length.
     async fn write_parts(&self, mut progress: impl FnMut(u64, u64)) -> Result<Vec<u32>, StoreError> {
-        let (manifest, access) = (&self.version.manifest, self.version.access().await);
-        if let Backend::Directory(directory) = &*self.version.store.backend {
+        let (manifest, access) = (&self.manifest, self.access().await);
+        if let Backend::Directory(directory) = &*self.store.backend {
             directory.remove_drafts(&parse_path(&folder(manifest.digest()))?).await;
         }
         let in_flight = MAX_BYTES_IN_FLIGHT / (PART_BYTES as usize).max(manifest.chunk_bytes() as usize);
@@ -81,7 +77,7 @@ impl Packer<'_> {
         chunks: Range<ChunkId>,
         access: Access,
     ) -> Result<Vec<u32>, StoreError> {
-        let manifest = &self.version.manifest;
+        let manifest = &self.manifest;
         let chunks = Vec::from_iter(chunks.map(|id| manifest.chunk(id)));
         let span_chunks = (SPAN_BYTES / manifest.chunk_bytes()).max(1) as usize;
         let spans = chunks.chunk_by(|a, b| a.file == b.file).flat_map(|of_file| of_file.chunks(span_chunks));
@@ -89,7 +85,7 @@ impl Packer<'_> {
         let (lens, packed): (Vec<_>, Vec<_>) = packed.try_collect().await?;
         let payload = PutPayload::from_iter(packed.into_iter().flat_map(PutPayload::from));
         if payload.content_length() > 0 {
-            self.version.write(&part_path(manifest.digest(), part), payload, access).await?;
+            self.write(&part_path(manifest.digest(), part), payload, access).await?;
         }
         Ok(lens.concat())
     }
@@ -105,6 +101,6 @@ impl Packer<'_> {
             };
             Some((chunks.iter().map(pack).collect::<Option<_>>()?, packed))
         };
-        self.version.read(span, verify_and_pack).await
+        self.read(span, verify_and_pack).await
     }
 }

@@ -95,20 +95,15 @@ impl Store {
         };
         let outcome = upload.await;
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
-            self.discard(copy, files.iter().map(|file| &file.path)).await?;
+            self.discard(copy, files.iter().map(|file| &file.path)).await;
         }
         outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origins: Vec::new() })
     }
 
-    pub(super) async fn discard(
-        &self,
-        copy: &str,
-        files: impl Iterator<Item = &String>,
-    ) -> Result<(), StoreError> {
+    pub(super) async fn discard(&self, copy: &str, files: impl Iterator<Item = &String>) {
         for file in files {
             _ = self.delete_once(&format!("{copy}/{file}")).await;
         }
-        Ok(())
     }
 
     async fn upload_file(
