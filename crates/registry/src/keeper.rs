@@ -70,6 +70,10 @@ impl Keeper {
         self.state.lock().replica.fleet()
     }
 
+    pub fn was_lately_emptied(&self) -> bool {
+        self.state().replica.record().was_lately_emptied()
+    }
+
     pub fn number_above(&self, number: u64) {
         self.state.lock().replica.number_above(number);
     }
@@ -80,11 +84,11 @@ impl Keeper {
     }
 
     pub async fn read(&self) -> Result<Wishes, RegistryError> {
-        if self.fleet().is_none() {
-            // There may be an earlier release's to take over.
+        let text = self.driver.read().await?.text;
+        self.hear(&text);
+        // There may be an earlier release's to take over, or a loss to note.
+        if self.fleet().is_none() || text.is_empty() {
             self.edit(|_| ()).await?;
-        } else {
-            self.hear(&self.driver.read().await?.text);
         }
         Ok(self.state().replica.record().wishes())
     }
@@ -97,7 +101,11 @@ impl Keeper {
             let earlier =
                 if self.fleet().is_none() { Some(self.driver.earlier_rollouts().await?) } else { None };
             let mut record = self.state().replica.proposal(date(), fastrand::u32(..));
-            earlier.inspect(|it| record.merge(it));
+            match earlier {
+                Some(earlier) => record.merge(&earlier),
+                None if stored.text.is_empty() => record.note_emptying(date()),
+                None => {}
+            }
             let mut edit = record.begin_edit(date());
             let outcome = plan(&mut edit);
             record.apply(&edit);

@@ -139,9 +139,9 @@ impl Registry {
         self.0.keeper.fleet()
     }
 
-    /// Whether the registry has lost this agent, or gone back to a backup, so lately that others may have yet to register.
+    /// Whether the registry has lost this agent, been emptied or gone back to a backup, so lately that others may have yet to register.
     pub fn was_lately_forgotten(&self) -> bool {
-        self.0.reporter.was_lately_forgotten()
+        self.0.reporter.was_lately_forgotten() || self.0.keeper.was_lately_emptied()
     }
 
     /// The whole fleet. This is for people; it grows with the fleet.

@@ -28,6 +28,10 @@ const MOST_ENDED: usize = 512;
 const MOST_ADDRESSES: usize = 32;
 /// The stored countdowns may be this far behind, so an entry lasts up to this much longer for each restart of all agents.
 const MOST_LAG: Duration = Duration::from_secs(600);
+/// The key of an entry that is no wish. While it lives, the registry has lately been found empty, and may lack members.
+const EMPTIED: &str = "emptied";
+/// It is written up to 3 s after the loss is seen, so it ends with the 30 s for which those who saw that wait for others.
+const AFTER_EMPTYING: Duration = Duration::from_secs(27);
 
 /// The live entries, by key.
 pub type Wishes = BTreeMap<String, Value>;
@@ -90,7 +94,19 @@ impl Edit {
 
 impl Record {
     pub(crate) fn wishes(&self) -> Wishes {
-        self.entries.iter().filter_map(|(key, it)| Some((key.clone(), it.wish.clone()?))).collect()
+        let wishes = self.entries.iter().filter(|it| it.0 != EMPTIED);
+        wishes.filter_map(|(key, it)| Some((key.clone(), it.wish.clone()?))).collect()
+    }
+
+    /// So that agents which did not see the loss, or have restarted since, know of it too.
+    pub(crate) fn note_emptying(&mut self, date: Duration) {
+        let mut edit = self.begin_edit(date);
+        edit.put(EMPTIED.into(), true.into(), Some(AFTER_EMPTYING));
+        self.apply(&edit);
+    }
+
+    pub(crate) fn was_lately_emptied(&self) -> bool {
+        self.entries.get(EMPTIED).is_some_and(|it| it.wish.is_some())
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {

@@ -31,6 +31,22 @@ async fn in_a_directory_an_agent_that_leaves_in_mid_poll_has_left() {
 }
 
 #[tokio::test]
+async fn an_agent_that_starts_after_the_registry_was_emptied_doubts_it_for_a_while() {
+    let home = tempfile::tempdir().unwrap();
+    let [dir, aside] = ["registry", "aside"].map(|name| home.path().join(name));
+    let backend = &Backend::Directory(dir.clone());
+    let a1 = join(backend, "a1").await;
+    put(&a1, "m", &json!(1)).await;
+    assert!(!a1.was_lately_forgotten());
+    std::fs::rename(&dir, aside).unwrap();
+    until("the repair", || dir.join("record/0000000001").exists()).await;
+    let b1 = join(backend, "b1").await;
+    assert_eq!(json!(b1.read_wishes().await.unwrap()), json!({"m": 1}));
+    assert!(b1.was_lately_forgotten());
+    until("the end of the doubt", || !b1.was_lately_forgotten()).await;
+}
+
+#[tokio::test]
 async fn agents_register_again_in_a_directory_that_is_replaced_or_written_over() {
     let home = tempfile::tempdir().unwrap();
     let [dir, aside] = ["registry", "aside"].map(|name| home.path().join(name));
