@@ -27,7 +27,7 @@ pub enum Failure {
     /// The request is wrong: a flag, name or version is malformed, or the version has no such file.
     BadRequest = 2,
     /// The data is bad: a manifest is damaged, a checkpoint is unfinished, a file in storage changed or went after
-    /// publishing, or a file was spoilt under the running command.
+    /// publishing, or a file was corrupted under the running command.
     BadData = 65,
     /// The version or tag has not been published, its source lacks it, or the node does not hold it.
     NoSuchVersion = 66,

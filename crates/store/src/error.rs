@@ -20,11 +20,11 @@ pub enum StoreError {
     Changed(String),
     #[error("access to {path} was denied; check the store's credentials and permissions: {cause}")]
     Denied { path: String, cause: String },
-    #[error("{path} is damaged; publishing the version again mends it: {cause}")]
+    #[error("{path} is damaged; publishing the version again repairs it: {cause}")]
     Damaged { path: String, cause: String },
     #[error(
         "the checkpoint is incomplete, so servers could not start from it:\n  {}\n\
-         Mend those files, or publish without them by --exclude. --allow-incomplete takes it as it is.",
+         Repair those files, or publish without them by --exclude. --allow-incomplete takes it as it is.",
         .0.join("\n  ")
     )]
     Incomplete(Vec<String>),
@@ -115,9 +115,10 @@ impl StoreError {
             )),
             (NotFound { .. }, _) | (_, Some(410)) => Self::Missing(path),
             // An object's own 404 is `NotFound`.
-            (_, Some(404)) => {
-                Self::Denied { path, cause: "the bucket, or the login for it, was not found (404)".into() }
-            }
+            (_, Some(404)) => Self::Denied {
+                path,
+                cause: "the bucket, or its source of credentials, was not found (404)".into(),
+            },
             (PermissionDenied { .. } | Unauthenticated { .. }, _) | (_, Some(401 | 403)) => {
                 Self::Denied { path, cause }
             }

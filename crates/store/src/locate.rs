@@ -109,7 +109,9 @@ impl Store {
         }
         outcome.map_err(|error| StoreError::Unavailable {
             path: failed,
-            cause: format!("it is gone or has changed, and another place of the version fails too: {error}"),
+            cause: format!(
+                "it is gone or has changed, and another location of the version fails too: {error}"
+            ),
         })
     }
 

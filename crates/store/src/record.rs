@@ -46,7 +46,7 @@ impl VersionRecord {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let record: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
         if record.fallbacks.len() > MAX_FALLBACKS {
-            return Err("it names too many places".to_owned());
+            return Err("it names too many locations".to_owned());
         }
         record.fallbacks.iter().chain([&record.location]).try_for_each(Location::check)?;
         Ok(record)

@@ -103,9 +103,9 @@ impl Selection {
     pub fn check<'a>(&self, taken: impl Iterator<Item = &'a str> + Clone) -> Result<(), StoreError> {
         let finds = |pattern| taken.clone().any(|file| covers(std::slice::from_ref(pattern), file));
         match self.include.iter().find(|pattern| !finds(pattern)) {
-            Some(idle) => {
-                Err(StoreError::Invalid(format!("--include '{idle}' adds no file; mend it or leave it out")))
-            }
+            Some(idle) => Err(StoreError::Invalid(format!(
+                "--include '{idle}' adds no file; correct it or leave it out"
+            ))),
             None => Ok(()),
         }
     }

@@ -65,11 +65,11 @@ impl Count {
             Self::ControlMessagesReceived => ("control_messages_received", "Control messages received"),
             Self::ControlBytesReceived => ("control_bytes_received", "Size of the control messages received"),
             Self::RefusedHandshakes => ("refused_handshakes", "Calls to peers that are set up differently"),
-            Self::Elections(_) => ("elections", "Times that this node chose a planner"),
+            Self::Elections(_) => ("elections", "Times that this node chose a coordinator"),
             Self::Bypasses(_) => ("bypasses", "Upstreams that this node went around"),
             Self::Steals(_) => ("steals", "Storage reads moved to a faster reader"),
-            Self::Verdicts(_) => ("verdicts", "Changes in a planner's opinion of a follower"),
-            Self::Secessions(_) => ("secessions", "Times that this node went on without its planner"),
+            Self::Verdicts(_) => ("verdicts", "Changes in the health state that a coordinator gives a node"),
+            Self::Secessions(_) => ("secessions", "Times that this node went on without its coordinator"),
             Self::StorageRereads => {
                 ("storage_rereads", "Chunks that a domain read from storage more than once")
             }
@@ -177,7 +177,7 @@ impl Counters {
                 self.add(Count::StorageBlames, 1)
             }
             Note::Judged { level, peer, verdict } => {
-                info!(?version, scope = name(level), %peer, verdict = verdict.name(), "judged a follower");
+                info!(?version, scope = name(level), %peer, verdict = verdict.name(), "a node's health state has changed");
                 self.add(Count::Verdicts(verdict), 1)
             }
             Note::Seceded { level, proof } => {
@@ -185,7 +185,7 @@ impl Counters {
                     ?version,
                     scope = name(level),
                     %proof,
-                    "the planner's peers cannot be reached; going on without it"
+                    "the coordinator's peers cannot be reached; going on without it"
                 );
                 self.add(Count::Secessions(name(level)), 1)
             }

@@ -192,9 +192,9 @@ def test_a_password_comes_from_docker_login(registry, cluster):
     (registry.dir / "users").write_text(HTPASSWD)
     with registry.running(auth={"htpasswd": {"realm": "models", "path": str(registry.dir / "users")}}):
         url = f"oci://{registry.host}/models/llama:v1"
-        assert_fails(cluster.try_index(url), DENIED, "no login for", "docker login")
+        assert_fails(cluster.try_index(url), DENIED, "no credentials for", "docker login")
         log_in(registry.host, "me:wrong")
-        assert_fails(cluster.try_index(url), DENIED, "does not accept the login")
+        assert_fails(cluster.try_index(url), DENIED, "does not accept the credentials")
         log_in(registry.host)
         assert load(cluster.add_agent(), cluster.index(url)) == files
 

@@ -324,7 +324,7 @@ def test_a_login_that_is_not_found_is_not_taken_for_a_tag_that_is_not(cluster, m
         monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
         monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/login")
         outcome = cluster.command("resolve", "m:prod", "--store", f"s3://bucket?endpoint={aws.url}")
-    assert_fails(outcome, DENIED, "login")
+    assert_fails(outcome, DENIED, "credentials", "404")
 
 
 @pytest.mark.parametrize("fault", ["none", "late listing", "flipped bit"])

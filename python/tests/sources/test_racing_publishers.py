@@ -104,6 +104,6 @@ def test_a_version_keeps_its_first_and_last_folders_among_too_many(cluster):
         (cluster.store / f"{number:02}").mkdir()
         (cluster.store / f"{number:02}/w").write_text("weights")
         said = cluster.try_index(f"{number:02}").stderr
-        assert said.count("too many places") == (number >= 32)
+        assert said.count("too many locations") == (number >= 32)
     folders = folders_in(cluster, cluster.store)
     assert (len(folders), folders[0], folders[-1]) == (32, "00", "34")

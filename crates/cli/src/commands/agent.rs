@@ -41,7 +41,7 @@ pub struct Args {
     store: StoreLocation,
     // Lets an agent use its logins. Off, since whoever can write to the store could then fetch any model with them. Set it
     // where agents read private models at their source. See journal/bugs/B10-writer-uses-the-agents-logins.md.
-    /// The hubs and registries that it may read and log in to, such as hf://our-org,oci://ghcr.io/our-org [default: any, with no login]
+    /// The hubs and registries that it may read, and use its credentials for, such as hf://our-org,oci://ghcr.io/our-org [default: any, with no credentials]
     #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
     sources: Option<Vec<String>>,
     /// Where to listen for peers
@@ -52,7 +52,7 @@ pub struct Args {
     advertise: Option<SocketAddr>,
     // Four cards carry nearly four times as much as one. Off, since only the operator knows which networks are meant for
     // models. Turn it on where a node has several cards that are not bonded. See journal/several-links.md.
-    /// The network cards to spread chunks over, such as eth1,eth2. Peers must name theirs too [default: the route to each peer]
+    /// The NICs to spread chunks over, such as eth1,eth2. Peers must name theirs too [default: the route to each peer]
     #[arg(long, env = "CHAINLOAD_INTERFACES", value_name = "NAMES", value_delimiter = ',')]
     interfaces: Vec<String>,
     // Through a proxy, saves a handshake a round trip, and a hop takes 0.3 to 0.7 CPU-s a GB instead of 1.0.

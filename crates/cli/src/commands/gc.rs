@@ -36,7 +36,7 @@ pub struct Args {
     without_fleet: bool,
     // Lets it run beside an agent with no registry. Off, since such an agent cannot know what other servers use. Turn it on
     // where one server has the store to itself. See journal/gc-vanished-nodes.md.
-    /// Vouch that the agent here, which has no registry, is the only one that uses the store
+    /// Confirm that the agent here, which has no registry, is the only one that uses the store
     #[arg(long, env = "CHAINLOAD_SINGLE_AGENT", value_parser = BoolishValueParser::new())]
     single_agent: bool,
     /// Only undo this version's retirement

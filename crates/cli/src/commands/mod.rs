@@ -42,7 +42,7 @@ pub enum Command {
     Run(Box<run::Args>),
     /// Serve this node: cache models, and relay them to its peers
     Agent(Box<agent::Args>),
-    /// Mount versions that are still arriving, for an agent that has no privileges
+    /// Make the FUSE mounts for versions that are still arriving, for an agent that has no privileges
     Gate(gate::Args),
     /// Give Kubernetes pods their models as read-only volumes
     Csi(csi::Args),
@@ -85,7 +85,7 @@ pub enum Command {
     Unpin(manage::Args),
     /// Drop a version from every tier of this node, or of the fleet
     ///
-    /// A copy that is leased, pinned or loading stays. With --fleet or other targets, it goes once it no longer is.
+    /// A copy that is leased, pinned or loading stays, so repeat the command later.
     Evict(manage::EvictArgs),
     /// Give up a disk that has gone for good, or a lost list of pins
     ///

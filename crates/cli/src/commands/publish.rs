@@ -53,27 +53,27 @@ pub struct Args {
     allow_incomplete: bool,
     // Loads read a third less from storage in BF16, and a sixth less in FP8. Off, since the copy takes that much room
     // again and publishing reads everything twice. Turn it on where storage is slower than the links. See journal/packs.md.
-    /// Also keep a coded copy in the store, from which loads read up to a third less
+    /// Also keep a compressed copy in the store, from which loads read up to a third less
     #[arg(long, env = "CHAINLOAD_PACK", value_parser = BoolishValueParser::new())]
     pack: bool,
     // A node that holds the base fetches about 1% of a training step. Off, since only the publisher knows the base, and it
     // reads both versions once more. Turn it on for each checkpoint of a run. See journal/differences.md.
-    /// Also keep the difference from this version, which is all that a node with that one then fetches
+    /// Also keep the delta from this version, which is all that a node with that one then fetches
     #[arg(long, env = "CHAINLOAD_BASE", value_name = "NAME@DIGEST|NAME:TAG")]
     base: Option<String>,
     // Allows packs and differences. Off, since a rule for the files' path does not cover them.
     // Turn it on once the rules cover .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
-    /// Vouch that whoever may read .chainload/packs/ may read this model; --pack and --base need this
+    /// Confirm that whoever may read .chainload/packs/ may read this model; --pack and --base need this
     #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
     packs_guarded: bool,
     // Lets other users, and a bucket, have the copy of a private model. Off, since the source's rules do not cover that copy.
     // Turn it on once the store's rules guard chainload-uploads/. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.
-    /// Vouch that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
+    /// Confirm that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
     #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", value_parser = BoolishValueParser::new())]
     uploads_guarded: bool,
     // Lets all the store's readers load a private model's manifest. Off, since that shows its file names and headers.
     // Turn it on once the store's rules guard .chainload/, or if those are no secret. See journal/stamps-and-private-manifests.md.
-    /// Vouch that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs a login
+    /// Confirm that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs credentials
     #[arg(long, env = "CHAINLOAD_MANIFESTS_GUARDED", value_parser = BoolishValueParser::new())]
     manifests_guarded: bool,
 }
@@ -101,7 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (Some(name), _) => publish_by_commit(&args, name)?,
         (None, Ok(short)) if args.pack || base.is_some() => (args.store.lengthen(&short)?, Job::of(0)),
         (None, _) => {
-            let advice = "give --name to publish files, or NAME@DIGEST to give a published version a pack or a difference";
+            let advice = "give --name to publish files, or NAME@DIGEST to give a published version a compressed copy or a delta";
             return Err(StoreError::Invalid(advice.into()).into());
         }
     };
@@ -113,8 +113,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let state = if args.name.is_some() { "is published, but was" } else { "was" };
     let outcome = compared
-        .with_context(|| format!("{model} is published, but its difference was not kept"))
-        .and(packed.with_context(|| format!("{model} {state} not packed")));
+        .with_context(|| format!("{model} is published, but its delta was not kept"))
+        .and(packed.with_context(|| format!("{model} {state} not compressed")));
     // A version loads without those two, so a script may go on with it, unless it is the version that failed them.
     let stands = || !is_spoilt && args.with_store(async |store| store.restore(&model).await).is_ok();
     if outcome.is_ok() || args.name.is_some() && stands() {
@@ -242,7 +242,7 @@ fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef, job: &Job) ->
             size(total)
         ));
     } else {
-        output::note(format_args!("it is too unlike {} for a difference to help", base.short()));
+        output::note(format_args!("it is too unlike {} for a delta to help", base.short()));
     }
     Ok(())
 }
@@ -250,12 +250,16 @@ fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef, job: &Job) ->
 fn pack(args: &Args, model: &ModelRef, job: &Job) -> anyhow::Result<()> {
     let mut meter = Meter::new(&model.name);
     let (packed, raw) =
-        args.with_store(async |store| job.run(store.pack(model, paced(&mut meter, "packing"))).await)?;
-    meter.finish("packed");
+        args.with_store(async |store| job.run(store.pack(model, paced(&mut meter, "compressing"))).await)?;
+    meter.finish("compressed");
     if packed < raw {
-        output::note(format_args!("with its pack, a load reads {} instead of {}", size(packed), size(raw)));
+        output::note(format_args!(
+            "with its compressed copy, a load reads {} instead of {}",
+            size(packed),
+            size(raw)
+        ));
     } else {
-        output::note("nothing in it shrinks, so no pack was kept");
+        output::note("nothing in it shrinks, so no compressed copy was kept");
     }
     Ok(())
 }

@@ -193,7 +193,7 @@ fn gc_fails_and_retires_nothing_while_a_node_cannot_vouch_for_what_it_holds() ->
     script(
         "up --disk-dir=disk --disk-size=9MB; cl run $V -- true; cl pin $V; down; up
          echo 2 > store/b; cl publish b --name=idle
-         if gc >&2 2>said; then exit 1; fi; grep 'cannot vouch' said; cl versions idle | grep ' - '
+         if gc >&2 2>said; then exit 1; fi; grep 'cannot verify its pins' said; cl versions idle | grep ' - '
          cl forget; gc idle | grep 'retired until'",
     )
 }

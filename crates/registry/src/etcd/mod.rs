@@ -172,7 +172,7 @@ impl EtcdConfig {
         // It is not repeated, since it may hold a password.
         if url.contains('@') {
             return Err(RegistryError::Invalid(
-                "an etcd URL cannot hold a login; use --etcd-user and --etcd-password-file".into(),
+                "an etcd URL cannot hold credentials; use --etcd-user and --etcd-password-file".into(),
             ));
         }
         let invalid = |cause: &str| RegistryError::Invalid(format!("cannot use etcd at `{url}`: {cause}"));

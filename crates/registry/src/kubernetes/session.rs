@@ -83,7 +83,7 @@ impl Session<'_> {
             let find = |name: &str| list.items.iter().find(|it| it.name_any() == name);
             let Some(own) = find(&api.own).filter(|it| Entry::of(it).is_some()) else {
                 return Err(unavailable(&format!(
-                    "it has lost or spoilt this agent's ConfigMap {}",
+                    "it has lost or corrupted this agent's ConfigMap {}",
                     api.own
                 )));
             };

@@ -85,7 +85,7 @@ impl HttpService for Requests {
                 }
                 identity
             }
-            Server::Web(credential) => credential.as_ref().map_or("no login", Credential::origin),
+            Server::Web(credential) => credential.as_ref().map_or("no credentials", Credential::origin),
         };
         // An error quotes the body, so this is how every denial comes to say who was denied.
         if head.status != StatusCode::BAD_REQUEST {

@@ -38,7 +38,8 @@ impl PackIndex {
     }
 
     pub fn decode(bytes: &[u8], manifest: &Manifest) -> Result<Self, &'static str> {
-        let (lens, _) = bytes.strip_prefix(MAGIC).ok_or("it is not a pack's index")?.as_chunks();
+        let (lens, _) =
+            bytes.strip_prefix(MAGIC).ok_or("it is not the index of a compressed copy")?.as_chunks();
         if bytes.len() != Self::encoded_len(manifest) {
             return Err("it lists another number of chunks than the version has");
         }

@@ -73,7 +73,7 @@ impl Store {
             match self.reroute_later_steps(&steps).await {
                 Ok(()) => self.remove_difference(name).await,
                 Err(error) => {
-                    tracing::warn!("the earlier difference stays, since later steps may name it: {error}")
+                    tracing::warn!("the earlier delta stays, since later steps may name it: {error}")
                 }
             }
         }
@@ -144,7 +144,7 @@ async fn write_files(
     }
 
     let own = Manifest::new(chunk_bytes, files, hashes.concat())
-        .map_err(|cause| StoreError::Invalid(format!("cannot index the difference: {cause}")))?;
+        .map_err(|cause| StoreError::Invalid(format!("cannot index the delta: {cause}")))?;
     new.store.write(&manifest_path(name), own.encode()).await?;
     Ok(Some(Difference {
         version: model.clone(),

@@ -133,7 +133,7 @@ impl Store {
                     && (old.is_full() || old.lacks(model, notes).is_empty()) =>
             {
                 if old.places().all(|place| *place != record.location) {
-                    tracing::warn!("the version lies in too many places, so loads may not look in this one");
+                    tracing::warn!("the version has too many locations, so loads may not look in this one");
                 }
                 return Ok(());
             }
@@ -165,7 +165,7 @@ impl Store {
         has_had_turn.store(true, Relaxed);
         for place in forgotten {
             tracing::warn!(
-                "the version lies in too many places, so loads will no longer look in {}",
+                "the version has too many locations, so loads will no longer look in {}",
                 place.folder
             );
             _ = self.delete_once(&place.note(model).0).await;

@@ -48,7 +48,7 @@ impl Store {
         }
         self.check_can_upload_private(url)?;
         tracing::warn!(
-            "{url} could not be read without a login, so only you can read its copy; if agents run as another user, give --uploads-guarded"
+            "{url} could not be read without credentials, so only you can read its copy; if agents run as another user, give --uploads-guarded"
         );
         Ok(Access::PRIVATE)
     }
@@ -60,12 +60,12 @@ impl Store {
         }
         let Backend::Directory(_) = &*self.backend else {
             return Err(StoreError::Invalid(format!(
-                "{url} needs a login, and a bucket cannot keep its files' names, hashes and headers as private; once \
+                "{url} needs credentials, and a bucket cannot keep its files' names, hashes and headers as private; once \
                  whoever may read .chainload/ may see those, say so with --manifests-guarded"
             )));
         };
         tracing::warn!(
-            "{url} needs a login, so only you can read its manifest; if agents run as another user, give --manifests-guarded"
+            "{url} needs credentials, so only you can read its manifest; if agents run as another user, give --manifests-guarded"
         );
         Ok(Access::PRIVATE)
     }

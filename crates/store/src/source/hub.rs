@@ -141,7 +141,7 @@ impl Revision {
         let is_unauthorized = answer.status() == 401 && answer.url().origin() == login.home;
         match web::text(&answer, "x-error-code") {
             _ if is_unauthorized && login.value.is_some() => denied(format!(
-                "the hub does not accept the token in {origin}; mend that, or run `hf auth login`"
+                "the hub does not accept the token in {origin}; correct that, or run `hf auth login`"
             )),
             Some("GatedRepo") => denied(format!(
                 "the repository is gated, and {access}; its terms are accepted at {}",

@@ -18,7 +18,7 @@ use url::{Origin, Url};
 
 use crate::{StoreError, backend::stall::StallTimeout, blocking, error::is_final};
 
-pub const NO_LOGIN: &str = "an agent logs in only where its --sources allows";
+pub const NO_LOGIN: &str = "an agent uses credentials only where its --sources allows";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Once an answer has begun.
 const SILENCE: Duration = Duration::from_secs(20);

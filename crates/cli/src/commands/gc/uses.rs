@@ -96,10 +96,7 @@ impl Uses {
         let mut fleet = client.list_fleet(&everyone)?;
         for node in &fleet.nodes {
             if let Some(why) = &node.cannot_vouch {
-                output::note(format_args!(
-                    "{} cannot vouch for its pins and leases: {why}",
-                    node.member.node
-                ));
+                output::note(format_args!("{} cannot verify its pins and leases: {why}", node.member.node));
                 fleet.silent.push(node.member.clone());
             }
         }
@@ -112,7 +109,7 @@ impl Uses {
         if self.attendance.silent.is_empty() {
             return whole;
         }
-        whole.context("every node must vouch for what it uses, unless --at-least excuses it")
+        whole.context("every node must verify what it uses, unless --at-least excuses it")
     }
 
     fn add(&mut self, mut fleet: FleetStatus, grace: Duration) {

@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let in_doubt = fleet.nodes.iter().filter(|it| it.cannot_vouch.is_some() && !it.lacks_only_memory).count();
     anyhow::ensure!(
         in_doubt == 0 || args.share.excuses_the_rest(answered - in_doubt, answered + fleet.silent.len()),
-        "this listing is not known to be whole: not every node can vouch for what it holds"
+        "this listing is not known to be whole: not every node can verify what it holds"
     );
     Ok(())
 }

@@ -92,7 +92,7 @@ impl Report<'_> {
             let planner = planner.map_or("-".into(), |addr| self.name(addr));
             format!("{}\t{readers}\t{}\t{slowest}\t{planner}", model.short(), pace.cells())
         });
-        section("VERSION\tREADERS\tLOADS\tDONE\tRATE EACH\tSLOWEST\tPLANNER", rows, MAX_ROWS)
+        section("VERSION\tREADERS\tLOADS\tDONE\tRATE EACH\tSLOWEST\tCOORDINATOR", rows, MAX_ROWS)
     }
 
     /// Those that follow a tag. The ones that may be behind it come first.

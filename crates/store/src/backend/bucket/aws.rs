@@ -127,9 +127,11 @@ fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<Sd
         "give AWS_ACCESS_KEY_ID, AWS_PROFILE or AWS_CONTAINER_CREDENTIALS_FULL_URI",
     )?;
     if settings.variable("AWS_EC2_METADATA_DISABLED").is_some_and(is_true) {
-        return Err("AWS_EC2_METADATA_DISABLED rules out the instance's role, and there is no other login; \
+        return Err(
+            "AWS_EC2_METADATA_DISABLED rules out the instance's role, and there are no other credentials; \
              for a public bucket, set AWS_SKIP_SIGNATURE=true"
-            .into());
+                .into(),
+        );
     }
     Ok(("the instance's role".into(), None, named))
 }

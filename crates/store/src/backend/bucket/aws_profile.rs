@@ -109,7 +109,7 @@ impl Profile {
     /// The same for the default, which need not be there.
     pub fn if_default_has_no_keys(self) -> Outcome<Self> {
         match self.broken_key() {
-            Some(fault) => Err(format!("the login is {}, {fault}", self.identity()).into()),
+            Some(fault) => Err(format!("the credentials are from {}, {fault}", self.identity()).into()),
             None => self.if_found(),
         }
     }

@@ -47,17 +47,18 @@ fn identity(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<String> {
         return Ok(NO_LOGIN.into());
     }
     if let Some(kind) = keyed.get(Key::CredentialType).filter(|&kind| kind != "auto") {
-        return Ok(format!("the login of type {kind}"));
+        return Ok(format!("the credentials of type {kind}"));
     }
     for (key, others) in LOGINS {
         if let Some(name) = keyed.with(key, others)? {
             if key == Key::FederatedTokenFile {
                 keyed.check_file(key)?;
             }
-            return Ok(format!("the login in {name}"));
+            return Ok(format!("the credentials in {name}"));
         }
     }
-    for (key, identity) in [(Key::UseEmulator, "the emulator's key"), (Key::UseAzureCli, "the login of `az`")]
+    for (key, identity) in
+        [(Key::UseEmulator, "the emulator's key"), (Key::UseAzureCli, "the credentials of `az`")]
     {
         if keyed.is_on(key) {
             return Ok(identity.into());

@@ -45,7 +45,7 @@ pub fn configure(settings: &Settings) -> Outcome<(GoogleCloudStorageBuilder, Str
     }
     let given = [Key::BearerToken, Key::ServiceAccount, Key::ServiceAccountKey];
     if let Some(name) = given.into_iter().find_map(|key| keyed.name_of(key)) {
-        return Ok((builder, format!("the login in {name}")));
+        return Ok((builder, format!("the credentials in {name}")));
     }
     let (path, text) = match keyed
         .get(Key::ApplicationCredentials)
@@ -83,7 +83,7 @@ pub fn configure(settings: &Settings) -> Outcome<(GoogleCloudStorageBuilder, Str
                 exchange(identity.clone(), provider.clone())
             })))
         }
-        _ => return Err(format!("{identity} is a kind of login that cannot be used").into()),
+        _ => return Err(format!("{identity} is a kind of credential that cannot be used").into()),
     };
     Ok((builder, identity))
 }

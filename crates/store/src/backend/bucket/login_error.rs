@@ -10,7 +10,7 @@ pub enum LoginError {
 
 impl LoginError {
     pub fn hang() -> Self {
-        Self::Unavailable("logging in to the store hangs".into())
+        Self::Unavailable("authenticating to the store hangs".into())
     }
 
     /// `is_final` judges what the library said.
@@ -18,7 +18,7 @@ impl LoginError {
         let causes = std::iter::successors(Some(error), |&error| error.source());
         let said = String::from_iter(causes.map(|cause| format!(": {cause}")));
         let kind = if is_final(&said) { Self::Refused } else { Self::Unavailable };
-        kind(format!("the login with {identity} failed{said:.600}"))
+        kind(format!("authenticating with {identity} failed{said:.600}"))
     }
 }
 

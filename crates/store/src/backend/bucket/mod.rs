@@ -66,7 +66,7 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
                 (builder, identity) if identity == same => {
                     Ok(finish(builder, &bucket, identity).build()?.credentials().clone())
                 }
-                _ => Err("the settings now give another login".into()),
+                _ => Err("the settings now give other credentials".into()),
             };
             let login =
                 Arc::new(login::Login::new(builder.clone().build()?.credentials().clone(), begin_again)?);

@@ -12,7 +12,7 @@ use crate::backend::mount::STALL_TIMEOUT;
 
 pub type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
-pub const NO_LOGIN: &str = "no login, since skip_signature is set";
+pub const NO_LOGIN: &str = "no credentials, since skip_signature is set";
 /// How the identity of a key begins that can never be renewed.
 pub const FIXED_KEY: &str = "the key in";
 /// A token's file that hangs is an outage, which must not hold up a start.

@@ -149,10 +149,10 @@ impl Repository {
         let cause = match origin {
             Some(origin) => {
                 format!(
-                    "{registry} does not accept the login, or has no such repository for that account (we used {origin})"
+                    "{registry} does not accept the credentials, or has no such repository for that account (we used {origin})"
                 )
             }
-            None => format!("there is no such public repository, and no login for {registry}"),
+            None => format!("there is no such public repository, and no credentials for {registry}"),
         };
         let cause = format!("{cause}; run `docker login`, or set DOCKER_CONFIG");
         StoreError::Denied { path: self.shown.clone(), cause }
