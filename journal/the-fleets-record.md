@@ -41,6 +41,19 @@ A local act was stamped with the node's date, so a clock that was two days ahead
 A load takes no stamp while the node hears the record, since a write for each would burden a mass restart. The exception for orders that a peer asks about is gone.
 Dropping stamps altogether would let an order that returns after a restore undo a later pin.
 
+## Doubting an emptied registry
+
+An agent that saw the registry lose it doubted the list of members for 30 s, but only in its memory. Through one that had restarted since, `ls --fleet` left out a live node and exited with 0.
+
+| option | verdict |
+| --- | --- |
+| Keep the doubt in the state folder | It misses agents that were down, or are new. |
+| Doubt after every restart | A rolling upgrade would fail fleet commands. |
+| Record it whenever an agent has to register again | One paused node would put the whole fleet in doubt. |
+| **Whoever puts back a record that has gone adds an entry that lives 27 s** | Chosen. It is the same for every backend, and every agent reads it. |
+
+A restore from a backup leaves a record in place, so it is still doubted only by agents that were running. A backup names all members but the newest.
+
 ## What no design can know
 
 - **Two acts in one absence.** A node that is cut off sees the same messages whether its local act came before an order or after it. Only clocks differ between the two, so dates decide there.
