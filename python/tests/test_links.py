@@ -76,6 +76,23 @@ def test_a_load_goes_on_without_a_card_and_takes_it_back(fleet: links.Fleet, nod
     fleet.load(meanwhile)
 
 
+def test_a_card_that_is_made_again_sends_again(fleet: links.Fleet) -> None:
+    """As when its driver is reloaded. It has its old name and address, but is another device."""
+    fleet.wire(is_one_subnet=False)
+    fleet.start(4)
+    fleet.publish(SIZE, "256KiB")
+    fleet.nodes[0].shell("ip link delete eth1")
+    fleet.switch.shell(
+        "ip link add name p0-1 master switch1 mtu 9000 up "
+        f"type veth peer name eth1 mtu 9000 netns {fleet.nodes[0].pid}"
+    )
+    fleet.nodes[0].shell("ip address add 10.0.1.1/24 dev eth1; ip link set eth1 up")
+    fleet.shape(0, 1, RATE)
+    wait_until(lambda: b"%eth1:" in subprocess.check_output([*fleet.nodes[0].enter, "ss", "-ltn"]))
+    fleet.load()
+    assert min(counts(fleet)) > SIZE / 8
+
+
 def test_cards_that_drop_large_packets_give_way_to_the_nodes_own_address(fleet: links.Fleet) -> None:
     """As behind a switch that lacks jumbo frames. A shaper drops what is larger than its bucket."""
     fleet.wire(is_one_subnet=False)

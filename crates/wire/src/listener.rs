@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use rustix::net::sockopt::{set_socket_reuseport, set_tcp_congestion, tcp_congestion};
 use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -42,11 +43,16 @@ const DISTRUST: Duration = Duration::from_secs(600);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A flood must not fill the log either.
 const WARNING_GAP: Duration = Duration::from_secs(10);
+/// How soon a card that has been made again is listened on again.
+const CARD_CHECK: Duration = Duration::from_secs(1);
 
 /// A listening socket that yields only authenticated peers.
 pub struct Listener {
     /// The first is the node's own, and the rest are its cards'.
     sockets: Vec<TcpListener>,
+    /// The name and the address of each of the rest.
+    bound_to: Vec<(String, SocketAddr)>,
+    next_card_check: Instant,
     cards: Arc<Cards>,
     local_addr: SocketAddr,
     security: Security,
@@ -87,6 +93,8 @@ impl Listener {
         Ok(Self {
             local_addr: socket.local_addr()?,
             sockets: vec![socket],
+            bound_to: Vec::new(),
+            next_card_check: Instant::now(),
             cards: Arc::default(),
             security,
             machine: Machine::here(),
@@ -120,13 +128,33 @@ impl Listener {
         }
         // Ours got its port before it allowed this, so a second agent is still refused.
         set_socket_reuseport(self.tcp(), is_everywhere)?;
+        self.sockets.push(self.socket_on(&card.name, addr)?);
+        self.bound_to.push((card.name.clone(), addr));
+        Ok(())
+    }
+
+    fn socket_on(&self, device: &str, addr: SocketAddr) -> io::Result<TcpListener> {
         let socket = socket_for(addr)?;
         socket.set_reuseaddr(true)?;
-        socket.set_reuseport(is_everywhere)?;
-        socket.bind_device(Some(card.name.as_bytes()))?;
+        socket.set_reuseport(self.local_addr.ip().is_unspecified())?;
+        socket.bind_device(Some(device.as_bytes()))?;
         socket.bind(addr)?;
-        self.sockets.push(socket.listen(BACKLOG)?);
-        Ok(())
+        socket.listen(BACKLOG)
+    }
+
+    /// A socket is bound to a device's number, which changes when its driver is reloaded. Only root may bind one twice.
+    fn replace_sockets_of_lost_cards(&mut self) {
+        self.next_card_check = Instant::now() + CARD_CHECK;
+        for (at, (name, addr)) in (1..).zip(&self.bound_to) {
+            let device = SockRef::from(&self.sockets[at]).device().ok().flatten();
+            if device.as_deref() != Some(name.as_bytes())
+                && let Ok(socket) = self.socket_on(name, *addr)
+            {
+                tracing::info!(%name, "one of the --interfaces has been made again; listening on it");
+                self.sockets[at] = socket;
+                self.share_congestion_control();
+            }
+        }
     }
 
     /// It must be [listening on](Self::listen_on) each.
@@ -169,6 +197,7 @@ impl Listener {
                         return connection;
                     }
                 }
+                () = sleep_until(self.next_card_check), if !self.bound_to.is_empty() => self.replace_sockets_of_lost_cards(),
                 () = sleep_until(closed_until.unwrap_or_else(Instant::now)), if closed_until.is_some() => {}
                 incoming = next_call(&self.sockets, self.accepted), if closed_until.is_none() => self.receive(incoming).await,
             }
