@@ -1,3 +1,5 @@
+mod monitoring;
+
 use std::{
     fs, io,
     net::SocketAddr,
@@ -16,12 +18,13 @@ use clap::{
     builder::{BoolishValueParser, NonEmptyStringValueParser},
     value_parser,
 };
-use tracing_subscriber::{Layer, filter::Targets, prelude::*};
 
+use self::monitoring::Monitoring;
 use super::StoreLocation;
-use crate::log_limit::{self, LogLimit};
-use crate::secret::{SHARED_MEMORY, users_secret};
-use crate::units::{parse_duration, parse_size};
+use crate::{
+    secret::{SHARED_MEMORY, users_secret},
+    units::{parse_duration, parse_size},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -237,42 +240,6 @@ struct Access {
     admin_group: Option<String>,
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Monitoring")]
-struct Monitoring {
-    // Gives metrics and health checks; neither gain nor cost was measured. Off, since the port has no
-    // authentication. Turn it on for any fleet that is monitored. See journal/installing.md for the alerts, and
-    // journal/peer-handshake.md for floods on it.
-    /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
-    #[arg(long, env = "CHAINLOAD_METRICS_LISTEN", value_name = "IP:PORT")]
-    metrics_listen: Option<SocketAddr>,
-    /// How to write logs, which go to standard error
-    #[arg(long, env = "CHAINLOAD_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
-    /// What to log, such as `warn` or `info,chainload_relay=debug`
-    #[arg(long, env = "CHAINLOAD_LOG_LEVEL", value_name = "FILTER", default_value = "info", value_parser = parse_log_level)]
-    log_level: Targets,
-}
-
-/// The library takes any other bare word for a module's name, and then logs nothing else.
-fn parse_log_level(text: &str) -> Result<Targets, &'static str> {
-    // A template's unset value, which the library would take for `error`.
-    let text = Some(text.trim_matches(',')).filter(|it| !it.is_empty()).unwrap_or("info");
-    let is_clear = |it: &str| {
-        it.contains('=')
-            || it.starts_with("chainload")
-            || !it.is_empty() && it.parse::<tracing::level_filters::LevelFilter>().is_ok()
-    };
-    let filter = text.parse().ok().filter(|_| text.split(',').all(is_clear));
-    filter.ok_or("a level is error, warn, info, debug, trace or off, and may follow `MODULE=`")
-}
-
-#[derive(Clone, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Readers may be other users: they must be able to read the tiers, and never to write them.
     rustix::process::umask(rustix::fs::Mode::WGRP | rustix::fs::Mode::WOTH);
@@ -426,22 +393,6 @@ impl Access {
     }
 }
 
-impl Monitoring {
-    fn start_logs(&self) {
-        // Complaining about a closed standard error, on standard error, would panic.
-        let lines =
-            tracing_subscriber::fmt::layer().with_writer(|| crate::output::Log).log_internal_errors(false);
-        let lines = match self.log_format {
-            LogFormat::Text => lines.with_target(false).boxed(),
-            LogFormat::Json => lines.json().flatten_event(true).boxed(),
-        };
-        let filter = self.log_level.clone().with_target(log_limit::TARGET, tracing::Level::WARN);
-        // It logs each failed request as an error. The registry logs an outage once.
-        let filter = filter.with_target("kube_client", tracing::level_filters::LevelFilter::OFF);
-        tracing_subscriber::registry().with(lines.and_then(LogLimit::default()).with_filter(filter)).init();
-    }
-}
-
 fn parse_rate(text: &str) -> Result<u64, &'static str> {
     Some(parse_size(text.trim_end_matches("/s"))?)
         .filter(|&rate| rate > 0)
@@ -453,11 +404,4 @@ fn parse_rate(text: &str) -> Result<u64, &'static str> {
 fn parse_mode(text: &str) -> Result<u32, &'static str> {
     let mode = u32::from_str_radix(text, 8).ok().filter(|mode| (0o600..=0o777).contains(mode));
     mode.ok_or("a mode is octal, from 600 to 777; in a config file, put it in quotes, as in \"660\"")
-}
-
-#[test]
-fn an_empty_log_level_is_the_default() {
-    for text in ["", "info,"] {
-        assert_eq!(parse_log_level(text), parse_log_level("info"));
-    }
 }

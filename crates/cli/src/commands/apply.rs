@@ -15,7 +15,7 @@ use chainload_client::{
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 
-use super::{Form, Share, Socket, note_choice, prefetch};
+use super::{Form, Share, Socket, note_choice, prefetch::staging::await_staging};
 use crate::{output, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -90,6 +90,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     rollouts.into_iter().try_for_each(|rollout| match args.detach {
         true => Ok(args.form.print_if_json(serde_json::json!({"rollout": rollout}))?),
-        false => prefetch::await_staging(&client, rollout, args.share, deadline, args.form),
+        false => await_staging(&client, rollout, args.share, deadline, args.form),
     })
 }

@@ -1,8 +1,10 @@
 //! A store that is a directory, usually an NFS mount.
 
+mod writing;
+
 use std::{
     cell::RefCell,
-    fs::{File, TryLockError},
+    fs::File,
     io::{self, Read, Seek, SeekFrom},
     path::{self, PathBuf},
     sync::{
@@ -14,19 +16,16 @@ use std::{
 
 use chainload_model::{Digest, ReadBuffer};
 use chainload_watchdog::Watchdog;
-use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
-use rustix::fs::{Mode, OFlags};
+use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
 use super::{
     fresh::refresh,
     inside::{open_inside, real_root},
-    modes::Access,
     mount::{Mount, STALL_TIMEOUT},
-    replace::{remove_drafts, replace, replace_with, share},
 };
 use crate::{
     ManifestBuffer, StoreError, blocking,
-    layout::{OWN_FOLDER, describes_files, manifest_behind},
+    layout::{OWN_FOLDER, describes_files},
 };
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
@@ -35,7 +34,6 @@ const HASH_BUFFER_BYTES: usize = 256 << 10;
 const PIECE_BYTES: u64 = 1 << 20;
 /// A piece that comes faster made no round trip, so the next may be small enough to stay in the core's cache.
 const MEMORY_BYTES_PER_SECOND: f64 = 4e9;
-const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// An agent must start though its store hangs. A later answer still counts.
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 
@@ -206,60 +204,6 @@ impl Directory {
             .map_err(|error| StoreError::from_io(path, error))
     }
 
-    /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
-    pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
-        let (place, forerunner) = (path.clone(), forerunner.clone());
-        let manifest = manifest_behind(forerunner.as_ref());
-        self.write_by(path, move |root| {
-            let manifest = manifest.map(|it| root.join(it));
-            replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()), manifest.as_deref())
-        })
-        .await
-    }
-
-    /// The same for a copy of other files' bytes.
-    pub async fn write_with(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
-        let place = path.clone();
-        self.write_by(path, move |root| replace_with(&root.join(place.as_ref()), &bytes, access)).await
-    }
-
-    /// The same for a private manifest.
-    pub async fn share(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
-        let place = path.clone();
-        self.write_by(path, move |root| share(&root.join(place.as_ref()), &bytes, access)).await
-    }
-
-    /// Adds to the end of a file that is no link, and syncs it.
-    pub async fn append(&self, path: &Path, text: String) -> Result<(), StoreError> {
-        let place = path.clone();
-        self.write_by(path, move |root| {
-            let flags =
-                OFlags::WRONLY | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            let mut file = File::from(rustix::fs::open(root.join(place.as_ref()), flags, Mode::empty())?);
-            io::Write::write_all(&mut file, text.as_bytes()).and_then(|()| file.sync_all())
-        })
-        .await
-    }
-
-    /// Those that interrupted writes have left in one of our folders.
-    pub async fn remove_drafts(&self, folder: &Path) {
-        let folder = self.root.join(folder.as_ref());
-        blocking(move || remove_drafts(&folder)).await;
-    }
-
-    async fn write_by<T: Send + 'static>(
-        &self,
-        path: &Path,
-        write: impl FnOnce(&path::Path) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, StoreError> {
-        let root = self.root.clone();
-        let outcome = blocking(move || write(&real_root(&root)?)).await;
-        outcome.map_err(|error| match (error.to_string(), StoreError::from_io(path, error)) {
-            (cause, StoreError::Missing(path)) => StoreError::Unavailable { path, cause },
-            (_, error) => error,
-        })
-    }
-
     /// The files under one of our folders, relative to it. `object_store` would pass over one that it cannot look at.
     pub async fn files_under(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
         let (root, place) = (self.root.clone(), folder.clone());
@@ -281,15 +225,6 @@ impl Directory {
             Ok(files)
         });
         files.await.map_err(|error| StoreError::from_io(folder, error))
-    }
-
-    /// A turn among publishers, where the file system has locks. One that is frozen holds up the rest only for a while.
-    pub async fn lock(&self) -> Option<File> {
-        let (folder, began) = (File::open(self.root.join(OWN_FOLDER)).ok()?, Instant::now());
-        while matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < LONGEST_TURN {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        Some(folder)
     }
 
     /// Whether the entry can be looked at, which takes no right to read it.
