@@ -109,6 +109,7 @@ The code and its reviews were written by language models. A *separate review* is
 ## Testing and measuring
 
 - [build-and-test-times](build-and-test-times.md): Fat LTO is kept only for what we ship, and the suite's stages run side by side.
+- [size-and-circles](size-and-circles.md): Moves broke the circles of imports, but deletion found only 100 lines of 8,900.
 - [runs-on-an-idle-machine](runs-on-an-idle-machine.md): The rules for receivers, before and after, on real agents. Restarts with faults probably became slower.
 - [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
 - [combinations](combinations.md): A seeded test that draws features together, and which known bugs it finds.
