@@ -116,7 +116,7 @@ impl Admitter {
             }
             queued.while_it_needs_room(closing::await_keepers()).await;
         };
-        let asker = queued.1.asker(&self.ledger.lock());
+        let asker = queued.1.demand.asker(&self.ledger.lock());
         drop(queued);
         let mut fills = Vec::new();
         for Admitted { claim, preempted } in admitted {

@@ -8,7 +8,10 @@ use super::rig::*;
 use crate::{
     Placement::{Memory, Only},
     Tier::{Accel, Ram},
-    admission::ticket::{Decision, READER_COPY_BUDGET_BYTES, Ticket},
+    admission::{
+        demand::READER_COPY_BUDGET_BYTES,
+        ticket::{Decision, Ticket},
+    },
     *,
 };
 

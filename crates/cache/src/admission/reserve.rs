@@ -1,0 +1,46 @@
+//! Takes the room that a plan has found, for all of a load's versions at once. No I/O.
+
+use crate::{
+    admission::item::Item,
+    ledger::{Ledger, backend::TierBackend, contents::ReplicaId, credit::Credit, plan::Spot},
+    space::Space,
+};
+
+/// A plan counts on space that is still being freed. So this waits until it is free, but for the part of
+/// the largest need that can be had on credit.
+pub(super) fn reserve<M: TierBackend>(
+    items: &[Item],
+    ledger: &mut Ledger<M>,
+    spots: Vec<Spot>,
+) -> Option<Vec<ReplicaId>> {
+    // Each one's layout, what it will be charged, and how much of that is new.
+    let growth_of = |(spot, item): (&Spot, &Item)| match spot {
+        Spot::New(layout) => Some((layout.clone(), [layout.space; 2])),
+        Spot::Cached(id) => ledger.find(*id).map(|(_, entry)| {
+            let growth = entry.growth(&item.sizes.part);
+            (entry.replica.layout.clone(), [entry.charge + growth, growth])
+        }),
+    };
+    let growths = spots.iter().zip(items).map(growth_of).collect::<Option<Vec<_>>>()?;
+    let (debtor, (layout, spaces @ [_, growth])) =
+        growths.iter().enumerate().max_by_key(|(_, (_, [_, growth]))| growth.0.iter().sum::<u64>())?;
+    let others = growths.iter().map(|&(_, [_, growth])| growth).sum::<Space>() - *growth;
+    others.fits_in(ledger.free()).then_some(())?;
+    let free = ledger.free() - others;
+    let credit = match growth.fits_in(free) {
+        true => None,
+        false => Some(Credit::offer(&items[debtor].sizes, layout, *spaces, free, ledger.freeing())?),
+    };
+    let mut spots = Vec::from_iter(spots.into_iter().enumerate());
+    let (_, last) = spots.remove(debtor);
+    let mut take = |item: usize, spot, credit| {
+        let (Item { model, sizes, .. }, (_, [_, growth])) = (&items[item], &growths[item]);
+        match spot {
+            Spot::Cached(id) => ledger.regrow(id, &sizes.part, *growth, credit),
+            Spot::New(layout) => ledger.reserve(&model.name, sizes, layout, credit).replica.id,
+        }
+    };
+    let mut ids: Vec<_> = spots.into_iter().map(|(item, spot)| take(item, spot, None)).collect();
+    ids.insert(debtor, take(debtor, last, credit));
+    Some(ids)
+}
