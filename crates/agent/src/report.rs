@@ -89,7 +89,7 @@ impl Reporter {
 
     fn disk_advice(&self) -> Option<String> {
         if let Some(cause) = self.cache.manage().disk_trouble() {
-            return Some(format!("its disk tier is off ({cause}); it is used again once it is mended"));
+            return Some(format!("its disk tier is off ({cause}); it is used again once it is repaired"));
         }
         if let Some(trouble) = self.cache.manage().pins_trouble() {
             return Some(trouble.to_string());

@@ -123,7 +123,7 @@ impl Manager {
             return Some(trouble.to_string());
         }
         if let Some(cause) = self.disk_trouble() {
-            return Some(format!("its disk tier is off ({cause}); it is used again once it is mended"));
+            return Some(format!("its disk tier is off ({cause}); it is used again once it is repaired"));
         }
         self.pins.hold_in(&mut self.ledger.lock());
         let view = self.pins.view.lock();

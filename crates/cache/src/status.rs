@@ -70,7 +70,7 @@ pub enum ManageError {
     )]
     DiskHangs,
     #[error(
-        "done for now, but the disk tier fails ({0}), so a restart may undo it; repeat it once that is mended"
+        "done for now, but the disk tier fails ({0}), so a restart may undo it; repeat it once that is repaired"
     )]
     DiskFails(String),
     #[error(
@@ -78,7 +78,7 @@ pub enum ManageError {
          `chainload forget` on that node if it has gone for good"
     )]
     DiskAway(String),
-    #[error("cannot write the list of pins, {}: {}; mend that, or change --state-dir", .0.display(), .1)]
+    #[error("cannot write the list of pins, {}: {}; repair that, or change --state-dir", .0.display(), .1)]
     StateFails(PathBuf, String),
     #[error(
         "cannot use the list of pins, {}: {}; nothing that it may pin is evicted until it is back, or until \

@@ -39,7 +39,10 @@ pub fn judge(
     let held = |tier| held.as_ref().and_then(|held| held.tiers.get(&tier).copied()).unwrap_or(0);
     let missing = bytes.saturating_sub(held(Tier::Accel) + held(Tier::Ram));
     let Some((speed, limited_by)) = limit(missing, held(Tier::Disk) >= bytes, speeds) else {
-        return (Finding::warn(check, format!("{what}, and no speed is known"), "mend what is above"), None);
+        return (
+            Finding::warn(check, format!("{what}, and no speed is known"), "repair what is above"),
+            None,
+        );
     };
     let seconds = missing as f64 / speed.max(1) as f64;
     let finding =

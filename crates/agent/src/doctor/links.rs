@@ -23,7 +23,7 @@ pub fn examine(names: &[String], cards: &Cards, own: IpAddr) -> Vec<Finding> {
             Some(_) => Finding::warn(
                 check,
                 format!("{} is down", link.name),
-                "mend it; it is used again once it is up",
+                "repair it; it is used again once it is up",
             ),
             None => Finding::warn(
                 check,

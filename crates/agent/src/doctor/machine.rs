@@ -91,7 +91,9 @@ pub fn judge_disk(
     let check = "disk tier";
     let Disk { mount, read_speed } = match disk {
         Ok(disk) => disk,
-        Err(cause) => return Finding::fail(check, cause.to_string(), "mend the disk, or set --disk-size 0"),
+        Err(cause) => {
+            return Finding::fail(check, cause.to_string(), "repair the disk, or set --disk-size 0");
+        }
     };
     let reads = read_speed.map_or(String::new(), |speed| format!(", and reads {}/s", size(speed)));
     let found = format!("it is on {}, with {} free{reads}", mount.kind, size(mount.free_bytes));

@@ -41,7 +41,7 @@ pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
         Finding::fail(
             "storage",
             format!("{store}: {cause}"),
-            "until that is mended, this node loads only from its peers",
+            "until that is repaired, this node loads only from its peers",
         )
     };
     let (finding, sampled) = match timeout(CHECK_TIMEOUT + MAX_SAMPLE_TIME, trial).await {

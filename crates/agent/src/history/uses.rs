@@ -204,7 +204,7 @@ impl Uses {
                 let changes = self.progress.borrow().changes;
                 sleep(AFTER_A_FAILURE).await;
                 if self.progress.borrow().saved < changes && !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(%error, "cannot record the uses that gc goes by; mend that before a reboot");
+                    tracing::warn!(%error, "cannot record the uses that gc goes by; repair that before a reboot");
                 }
             }
             writer.unsynced.notify_one();

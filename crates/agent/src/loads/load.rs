@@ -219,7 +219,7 @@ impl Load {
 
     pub async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
         if chainload_model::DifferenceName::parse(&self.model.name).is_some() {
-            let cause = "that is a difference, and no model";
+            let cause = "that is a delta, and no model";
             return Err(self.loader.refusal(RefusalKind::UnknownVersion, &self.model, cause));
         }
         let manifest = match self.loader.cache.manifest(self.model.digest) {

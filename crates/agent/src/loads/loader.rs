@@ -228,7 +228,7 @@ impl Loader {
             RelayError::UnknownVersion(_) => RefusalKind::UnknownVersion,
             RelayError::BadManifest(_) => RefusalKind::BadManifest,
             RelayError::BadSource(cause) => {
-                let advice = "mend that in storage, or publish again and load the new version";
+                let advice = "repair that in storage, or publish again and load the new version";
                 return self.refusal(RefusalKind::BadSource, model, format_args!("{cause}; {advice}"));
             }
             RelayError::Denied(_) => RefusalKind::Denied,

@@ -107,7 +107,7 @@ impl Loader {
         let rebuilt_bytes = fill.rebuild(base, steps.collect()).await?;
         tracing::info!(
             model = %model.short(), ?base, steps = way.len(), rebuilt_bytes, missing_chunks = fill.missing().len(),
-            fetch_seconds, seconds = began.elapsed().as_secs_f32(), "rebuilt from a difference"
+            fetch_seconds, seconds = began.elapsed().as_secs_f32(), "rebuilt from a delta"
         );
         Ok(())
     }
@@ -162,7 +162,7 @@ async fn stall_of(fill: &Fill) {
 }
 
 fn give_up<T>(model: &ModelRef, cause: impl std::fmt::Display) -> Option<T> {
-    tracing::warn!(model = %model.short(), "its difference cannot be used, so it is fetched whole: {cause}");
+    tracing::warn!(model = %model.short(), "its delta cannot be used, so it is fetched whole: {cause}");
     None
 }
 

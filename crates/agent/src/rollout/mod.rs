@@ -321,7 +321,7 @@ impl Rollouts {
     async fn stage(self: Arc<Self>, ours: Arc<Ours>) {
         let Rollout { id, model, tier, .. } = &ours.rollout;
         if let Some(cause) = self.cache.manage().disk_trouble().filter(|_| *tier == Some(Tier::Disk)) {
-            let cause = format!("the disk tier is off ({cause}); it is staged once that is mended");
+            let cause = format!("the disk tier is off ({cause}); it is staged once that is repaired");
             let outcome = Some(Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause)));
             *ours.state.lock() = State { outcome, awaits_the_disk: true, ..State::default() };
             return;

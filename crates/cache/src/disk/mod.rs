@@ -105,7 +105,7 @@ impl Disk {
         }
         // Or it went with its disk, which has been unmounted.
         if !source.home().is_stale() {
-            tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
+            tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a corrupt chunk");
             self.ledger.lock().counters.rotten_chunks += 1;
         }
         let _ = self.ledger.lock().losses.send(source.manifest.digest());

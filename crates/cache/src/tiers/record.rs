@@ -80,8 +80,8 @@ impl Record {
         };
         for (copy, _) in (0..).zip(&copies).filter(|(_, it)| it.as_ref().ok() != Some(sound)) {
             match open_existing(path).and_then(|file| file.write_all_at(sound, copy * copy_bytes)) {
-                Ok(()) => tracing::warn!(?path, "mended a damaged record"),
-                Err(error) => tracing::warn!(?path, %error, "cannot mend a damaged record"),
+                Ok(()) => tracing::warn!(?path, "repaired a damaged record"),
+                Err(error) => tracing::warn!(?path, %error, "cannot repair a damaged record"),
             }
         }
         Ok(record)

@@ -58,7 +58,7 @@ impl Replica {
         let hit = self.part_folders().filter(|folder| is_hit(&folder.part));
         let readers: usize = hit.map(|folder| folder.leases().spoil(&cause)).sum();
         if readers > 0 {
-            tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a spoilt copy");
+            tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a corrupt copy");
         }
     }
 

@@ -164,7 +164,7 @@ fn a_later_rollout_that_fails_leaves_its_room_to_an_earlier_one() -> Result<()> 
     cluster.strike(Fault::Reboot, &[0])?.heal()?;
     wait_until("both have been tried", || {
         let said = outcome(&cluster, 0, &["status"]).unwrap().1;
-        said.contains("mend that in storage") && said.contains("staged on 1 of 1")
+        said.contains("repair that in storage") && said.contains("staged on 1 of 1")
     })
 }
 

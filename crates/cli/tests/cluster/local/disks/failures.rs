@@ -126,7 +126,7 @@ fn a_spell_in_which_no_data_can_be_read_does_not_cost_the_copy() -> Result<()> {
     // Each read of a folder fails.
     fs::rename(&data, &sound).and_then(|()| fs::create_dir(&data))?;
     let agent = host.boot(&["--scrub-every", "1s"])?;
-    wait_until("it has tried all", || host.log().matches("dropping a rotten chunk").count() == 3)?;
+    wait_until("it has tried all", || host.log().matches("dropping a corrupt chunk").count() == 3)?;
     assert!(host.listed(&model).is_some_and(|version| !version.is_whole()));
     host.power_off(agent)?;
 
@@ -148,7 +148,7 @@ fn a_load_that_has_only_its_disk_finishes_once_that_can_be_read_again() -> Resul
     agent.env("CHAINLOAD_STORE", "http://127.0.0.1:1");
     let _agent = host.start(agent, "home/socket")?;
     let mut run = host.command(&["run", &model, "--timeout", "60s", "--", "true"]).spawn()?;
-    wait_until("it has tried all", || host.log().matches("dropping a rotten chunk").count() == 3)?;
+    wait_until("it has tried all", || host.log().matches("dropping a corrupt chunk").count() == 3)?;
     renameat_with(CWD, &sound, CWD, &data, RenameFlags::EXCHANGE)?;
     assert!(run.wait()?.success(), "{}", host.log());
     Ok(())
