@@ -83,7 +83,7 @@ fn judge_roster(check: &str, roster: &Roster, refusal: Option<String>, doctor: &
     } else if let Some(cause) = refusal {
         let advice = match doctor.config.registry {
             Backend::Kubernetes(_) => "check the Role of this agent's account, and its namespace's quota",
-            _ => "check etcd's health, and let this agent's login write under /chainload/",
+            _ => "check etcd's health, and let this agent's user write under /chainload/",
         };
         Finding::fail(check, format!("{listed}, but takes no write from this one ({cause})"), advice)
     } else if let Some((a, b)) = roster.shared_addresses().first() {

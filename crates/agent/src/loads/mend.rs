@@ -54,7 +54,7 @@ async fn mend(loader: Arc<Loader>, (model, part, tier): Gap) {
         let whole = async {
             load.show_whole(&load.admit(load.manifest().await?, Placement::Only(tier), false).await?).await
         };
-        if !while_leased(&load, "a mending load", whole).await {
+        if !while_leased(&load, "a repair load", whole).await {
             return;
         }
         // Or prefetches would stand aside for it meanwhile.

@@ -48,7 +48,8 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
         if matches!(action, Action::Evict | Action::EvictDryRun) {
             if let Some(rollout) = client.evict(&model, action == Action::EvictDryRun)? {
                 output::note(format_args!(
-                    "a rollout would bring it back if this agent restarts; end it with `chainload prefetch {rollout} --cancel`"
+                    "a rollout would bring it back if this agent restarts; end it with `chainload prefetch {rollout} --cancel` \
+                     or, if it is declared, `chainload apply` a file without it"
                 ));
             }
         } else {

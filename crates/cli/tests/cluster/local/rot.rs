@@ -224,7 +224,7 @@ fn a_mending_load_that_fails_is_tried_again_though_no_other_reader_comes() -> Re
     let (_reader, dir) = host.heedless_reader(&model)?;
     flip(&host.path("store/a/0"), 5)?;
     flip(&dir.join("0"), 5)?;
-    wait_until("mending fails", || host.log().contains("a mending load has failed"))?;
+    wait_until("mending fails", || host.log().contains("a repair load has failed"))?;
     flip(&host.path("store/a/0"), 5)?;
     let right = fs::read(host.path("store/a/0"))?;
     wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))

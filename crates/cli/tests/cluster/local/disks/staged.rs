@@ -72,7 +72,7 @@ fn nor_does_mending_a_version_that_is_served() -> Result<()> {
     std::fs::set_permissions(file.with_file_name("."), Permissions::from_mode(0o755))?;
     std::fs::remove_file(file)?;
     let _agent = host.boot(&SMALL_DISK)?;
-    wait_until("it is mended", || host.log().contains("a mending load is whole"))?;
+    wait_until("it is mended", || host.log().contains("a repair load is whole"))?;
     let has_given_up = || host.must(&["status"]).is_ok_and(|it| it.contains("a reboot would lose served@"));
     wait_until("its backup has ended", || has_given_up() || is_on_disk(&host, &served))?;
     assert!(is_on_disk(&host, &staged));
