@@ -85,9 +85,15 @@ they cannot use. So calls still wait if our own processes are killed too, and th
 
 ## An outsider under another user's `run`
 
-A process that `run` did not start has no lease, and a `run` that is not root cannot kill another user's. Its keeper kills its own readers and lets go, and the outsider's calls then fail until an agent has killed it:
-11,485 times in 20 s, in a reproduction with no agent. The keeper could keep the device until an agent returns. But a killed reader whose call the gate had read could then not die, and would keep its GPU.
-We chose the reader that holds a lease, and the manual says to run `run -- docker run` as root.
+A `run` that is not root cannot kill another user's process, such as the container of `run --early -- docker run`. Its keeper killed its own readers and let go, and the outsider's calls then failed until an agent had killed it:
+11,485 times in 20 s, in a reproduction with no agent.
+
+**The rule.** Such a keeper cannot even see who is inside, so it always keeps the device, also after `run` has exited. It lets go once the agent has stopped everybody inside, which that marks on the gate's FIFO, or once the mount has gone.
+
+**Cost.** A killed reader whose call the gate had read cannot finish dying until then, and keeps its GPU. With no agent, `run` waits 14 s for it.
+For that reason we first left this unfixed. That was a wrong guess at the price: with no agent, no next server can start anyway.
+
+**Left.** An outsider's calls still fail if that keeper is killed too, or if it came in beside another user's Python or Rust reader, which lets go as before.
 
 ## A breach that was the checker's
 

@@ -34,6 +34,8 @@ pub const HOLD_ATTRIBUTE: &str = "user.chainload.hold.";
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
 pub const UNUSED: u32 = 0o010;
+/// In the same mode, once the gate has died, and the agent has stopped every process inside it.
+pub const VACATED: u32 = 0o1000;
 
 /// A major and a minor number.
 pub type Device = (u32, u32);

@@ -2,11 +2,18 @@
 //!
 //! The agent orders that. So does `run`, which needs no agent, before it lets go of the gate's device.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
+use std::{
+    fs, io,
+    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
+    path::Path,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
 
 use chainload_paths::{
     ending::{cannot_die, lineage},
-    gate::{Device, device_of_folder, has_inherited, insiders},
+    gate::{Device, VACATED, device_of_folder, has_inherited, insiders},
 };
 use nix::unistd::setfsuid;
 use rustix::mount::{UnmountFlags, unmount};
@@ -20,11 +27,16 @@ const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
 /// For one who has kept the device to end its readers.
 const FOR_A_HOLDER: Duration = Duration::from_secs(2);
 
-/// With `unmounts`, that comes first, since it takes the cover from a container too.
+/// With `unmounts`, they are looked for again after that, since it takes the cover from a container too.
 pub(super) fn end(point: &MountPoint, alive: &Path, unmounts: bool) -> io::Result<()> {
     // While this is open, no other file system can get the device's number.
     let root = point.root()?;
     let device = device_of_folder(&path_of(&root)).filter(|&device| is_a_gate(device));
+    let mut stopped = Stopped::default();
+    if let Some(device) = device {
+        stop_all(device, &mut stopped)?;
+        declare_vacated(alive);
+    }
     if unmounts {
         if let Some(device) = device
             && !await_holders(root.try_clone()?)
@@ -34,14 +46,21 @@ pub(super) fn end(point: &MountPoint, alive: &Path, unmounts: bool) -> io::Resul
         point.unmount()?;
     }
     let Some(device) = device else { return Ok(()) };
-    stop_all(device).map(Stopped::kill_and_wait)
+    finish(device, stopped).map(Stopped::kill_and_wait)
+}
+
+/// A holder that may not kill everybody inside keeps the device until this.
+fn declare_vacated(alive: &Path) {
+    if let Some(found) = alive.symlink_metadata().ok().filter(|it| it.file_type().is_fifo()) {
+        _ = fs::set_permissions(alive, fs::Permissions::from_mode(found.mode() | VACATED));
+    }
 }
 
 /// For a holder of a dead gate's device. It does nothing unless that gate is still mounted here.
 pub fn end_all_inside(mount_point: &Path, device: Device) -> io::Result<()> {
     // To open it would make the holder look like one of those inside.
     match device_of_folder(mount_point) == Some(device) && is_a_gate(device) {
-        true => stop_all(device).map(drop),
+        true => finish(device, Stopped::default()).map(drop),
         false => Ok(()),
     }
 }
@@ -81,9 +100,13 @@ fn is_a_gate((major, minor): Device) -> bool {
         .any(|it| it.split(' ').nth(2) == Some(&device) && it.contains(&kind))
 }
 
-fn stop_all(device: Device) -> io::Result<Stopped> {
-    let (mut stopped, insiders) = (Stopped::default(), insiders(device));
-    stopped.add_all(|process| as_its_owner(process, &insiders))?;
+fn stop_all(device: Device, stopped: &mut Stopped) -> io::Result<()> {
+    let insiders = insiders(device);
+    stopped.add_all(|process| as_its_owner(process, &insiders))
+}
+
+fn finish(device: Device, mut stopped: Stopped) -> io::Result<Stopped> {
+    stop_all(device, &mut stopped)?;
     if !stopped.is_empty() {
         thread::sleep(FOR_THEIR_CLIENTS);
     }

@@ -3,7 +3,7 @@
 //! That takes [the gate's device](SealedDevice). `run`, its keeper and the command all have it.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read},
     os::{
         fd::{AsFd, AsRawFd, RawFd},
@@ -13,6 +13,8 @@ use std::{
 };
 
 use chainload_client::{Check, Lease, device::SealedDevice};
+use chainload_paths::gate::{VACATED, device_of_folder};
+use rustix::process::geteuid;
 
 use crate::commands::run::supervisor::inherited::hand_down;
 
@@ -50,14 +52,28 @@ impl Gate {
     pub fn has_died(&self) -> bool {
         matches!((&self.alive).read(&mut [0]), Ok(0))
     }
+
+    /// Those that we may signal.
+    pub fn end_all_inside(&self) {
+        // A later gate unlinks this sign of life, and may get the same number.
+        if self.has_died() && self.alive.metadata().is_ok_and(|it| it.nlink() > 0) {
+            _ = chainload_gate::end_all_inside(&self.mount.0, self.mount.1);
+        }
+    }
+
+    /// Whether another user's process may be inside, which only an agent can end. Its calls must wait until then.
+    pub fn awaits_an_agent(&self) -> bool {
+        let is_unvisited = |it: fs::Metadata| it.nlink() > 0 && it.mode() & VACATED == 0;
+        !geteuid().is_root()
+            && self.has_died()
+            && self.alive.metadata().is_ok_and(is_unvisited)
+            && device_of_folder(&self.mount.0) == Some(self.mount.1)
+    }
 }
 
 /// The command may have given its folder to a process that it did not start, such as a container.
 impl Drop for Gate {
     fn drop(&mut self) {
-        // A later gate unlinks this sign of life, and may get the same number.
-        if self.has_died() && self.alive.metadata().is_ok_and(|it| it.nlink() > 0) {
-            _ = chainload_gate::end_all_inside(&self.mount.0, self.mount.1);
-        }
+        self.end_all_inside();
     }
 }

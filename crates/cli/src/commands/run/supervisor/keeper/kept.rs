@@ -29,6 +29,10 @@ impl Kept {
         self.check.make(&self.lock)
     }
 
+    pub fn gate(&self) -> Option<&Gate> {
+        self.gate.as_ref()
+    }
+
     pub fn take_gate(&mut self) -> Option<Gate> {
         self.gate.take()
     }

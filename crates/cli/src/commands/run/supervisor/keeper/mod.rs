@@ -138,7 +138,7 @@ impl Keeper {
     pub fn stand_in(&mut self, kill: impl FnOnce()) {
         if self.line.is_none() && self.gates.iter().any(Gate::has_died) {
             kill();
-            self.gates.retain(|it| !it.has_died());
+            self.gates.retain(|it| !it.has_died() || it.awaits_an_agent());
         }
     }
 

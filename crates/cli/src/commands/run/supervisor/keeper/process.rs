@@ -1,4 +1,4 @@
-//! The keeper's own program. It ends with its last descendant.
+//! The keeper's own program. It ends with its last descendant, unless it still holds a dead gate for an agent.
 //!
 //! It always watches the gates. Once `run` has gone it makes `run`'s other checks too, and kills the command if that
 //! still runs.
@@ -26,6 +26,7 @@ use rustix::{
 use super::{
     GATE_LOST, ORDERS, Orders, RELEASED, Release, SIGNAL, SIGNAL_OUTSIDE, STATUS,
     changes::{self, Change},
+    gate::Gate,
     kept::Kept,
 };
 use crate::commands::run::supervisor::{
@@ -46,6 +47,8 @@ struct Keeping {
     runs_group: Pid,
     descendants: Descendants,
     leases: Vec<Kept>,
+    /// Each [awaits an agent](Gate::awaits_an_agent).
+    dead_gates: Vec<Gate>,
     release: Option<Release>,
     stays_from: Option<Instant>,
     has_lost_a_gate: bool,
@@ -79,6 +82,7 @@ pub fn serve(line: Line) -> io::Result<()> {
         runs_group,
         descendants,
         leases,
+        dead_gates: Vec::new(),
         release,
         stays_from: None,
         has_lost_a_gate: false,
@@ -90,7 +94,7 @@ pub fn serve(line: Line) -> io::Result<()> {
         keeping.tell(ECHO, command);
     }
     let mut message = None;
-    while keeping.reap() {
+    while keeping.reap() || keeping.awaits_an_agent() {
         message.take().into_iter().for_each(|it| keeping.obey(it));
         if let Some(release) = keeping.release.take_if(|it| it.has_come()) {
             release.finish();
@@ -151,6 +155,10 @@ impl Keeping {
         }
     }
 
+    fn awaits_an_agent(&self) -> bool {
+        self.leases.iter().filter_map(Kept::gate).chain(&self.dead_gates).any(Gate::awaits_an_agent)
+    }
+
     fn obey(&mut self, message: io::Result<(u32, u32)>) {
         match message {
             Ok((SIGNAL, number)) => self.signal(number as i32),
@@ -189,7 +197,9 @@ impl Keeping {
             _ = self.descendants.signal(Signal::TERM);
             self.kill_at = Some(now + GRACE);
         }
-        drop(dead_gates);
+        self.dead_gates.retain(Gate::awaits_an_agent);
+        self.dead_gates
+            .extend(dead_gates.into_iter().filter(Gate::awaits_an_agent).inspect(Gate::end_all_inside));
         if self.stays_from.take_if(|it| *it <= now).is_some() {
             self.leases.iter().for_each(Kept::say_that_we_stay);
         }
