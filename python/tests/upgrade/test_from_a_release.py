@@ -97,6 +97,12 @@ def publish(cluster: Cluster, name: str, binary: str = OLD) -> str:
     return in_store(cluster, binary, "publish", name, "--name", name, "--chunk-size=256KiB")
 
 
+def skip_unless_release_has(verb: str, *flags: str) -> None:
+    usage = subprocess.check_output([OLD, verb, "--help"], text=True)
+    if missing := [it for it in flags if it not in usage]:
+        pytest.skip(f"the release has no {verb} {missing[0]}")
+
+
 def lose_weights(cluster: Cluster) -> None:
     for file in cluster.store.glob("*/*.bin"):
         file.unlink()
@@ -144,6 +150,7 @@ def test_running_readers_keep_their_files_and_leases_through_an_upgrade(cluster:
 def test_a_load_that_the_release_began_is_finished(
     cluster: Cluster, held: HeldStore, flags: list[str]
 ) -> None:
+    skip_unless_release_has("run", *flags)
     node, version = Node(cluster, store=held.url), publish(cluster, "m")
     reader = node.read(OLD, version, *flags)
     wait_until(lambda: node.has(version).get("leased" if flags else "tiers"))
@@ -159,6 +166,7 @@ def test_a_load_that_the_release_began_is_finished(
 def test_an_engines_image_of_the_release_may_ask_this_agent_for_an_early_start(
     cluster: Cluster, gate: str, mounts: str
 ) -> None:
+    skip_unless_release_has("run", "--early")
     node, version = Node(cluster, max_storage_rate="1MB"), publish(cluster, "m")
     node.argv.append(f"--gate={gate}")
     node.become(NEW)
@@ -210,8 +218,7 @@ def test_a_pin_a_disk_copy_and_a_rollout_carry_over_under_a_reader(
 
 
 def test_parts_carry_over_in_memory_and_on_disk(cluster: Cluster) -> None:
-    if "--only" not in subprocess.check_output([OLD, "run", "--help"], text=True):
-        pytest.skip("the release has no parts")
+    skip_unless_release_has("run", "--only")
     node, version = Node(cluster), publish(cluster, "m")
     (cluster.dir / "m/b.bin").unlink()
     only = ["--only=a.bin", "--only=config.json"]
@@ -248,6 +255,26 @@ def test_the_release_refuses_a_tier_that_this_build_has_used(cluster: Cluster, t
     node.start()
     assert node.has(version)["pinned"]
     finish(node.read(NEW, version))
+
+
+def test_a_pack_and_a_difference_of_the_release_are_still_read(cluster: Cluster) -> None:
+    skip_unless_release_has("publish", "--pack", "--base")
+    weights = bytearray(os.urandom(8 << 20))
+    weights[1::2] = b"\x3c" * (4 << 20)
+    tensor = {"dtype": "BF16", "shape": [4 << 20], "data_offsets": [0, 8 << 20]}
+    header = json.dumps({"w": tensor}).encode().ljust(120)
+    node, flags, before = Node(cluster), ["--pack"], 0
+    node.become(NEW)
+    for name, most in [("base", 6 << 20), ("step", 1 << 20)]:
+        weights[::4096] = os.urandom(2048)
+        for folder in [cluster.store / name, cluster.dir / "m"]:
+            folder.mkdir(exist_ok=True)
+            (folder / "model.safetensors").write_bytes(len(header).to_bytes(8, "little") + header + weights)
+        version = in_store(cluster, OLD, "publish", name, "--name=m", *flags)
+        finish(node.read(NEW, version))
+        [status] = json.loads(node.status())["nodes"]
+        assert 0 < status["wire_bytes"] - before < most
+        flags, before = ["--base", version], status["wire_bytes"]
 
 
 def test_a_tag_of_the_release_carries_over_and_can_be_moved(cluster: Cluster) -> None:
