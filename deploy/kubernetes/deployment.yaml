@@ -21,6 +21,7 @@ spec:
           csi:
             driver: chainload
             readOnly: true
+            # Add early: "true" to boot the engine while the weights arrive.
             volumeAttributes: { model: llama@9f2c41d07a3b }
         - { name: shm, emptyDir: { medium: Memory } }
       affinity:
@@ -55,7 +56,7 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
-          # The engine starts long before its weights are there. The default of ten seconds would lose much of that gain.
+          # The default period of ten seconds would add to every start. The threshold leaves time for an early one.
           startupProbe:
             httpGet: { path: /health, port: 8000 }
             periodSeconds: 1

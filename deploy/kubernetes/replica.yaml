@@ -5,7 +5,7 @@
 #
 # Each pod is one stage of a pipeline, and mounts only the files with that stage's layers, which the checkpoint's
 # model.safetensors.index.json lists. Give both a file that has layers of both, and leave the index itself out.
-# Without the two `only` lines, each mounts the whole model.
+# Without the two `only` lines, each mounts the whole model. Add early: "true" beside them to boot while the weights arrive.
 apiVersion: leaderworkerset.x-k8s.io/v1
 kind: LeaderWorkerSet
 metadata: { name: llama }

@@ -143,8 +143,14 @@ def example(name: str, model: str) -> list[Object]:
     return list(yaml.safe_load_all(text.replace("gpu: 1", "gpu: 0").replace("gpu: 8", "gpu: 0")))
 
 
+def start_early(spec: Object) -> Object:
+    spec["volumes"][0]["csi"]["volumeAttributes"]["early"] = "true"
+    return spec
+
+
 def server(model: str, propagation: str = "HostToContainer") -> Object:
-    spec: Object = example("deployment", model)[0]["spec"]["template"]["spec"]
+    """The example's pod, but starting early."""
+    spec = start_early(example("deployment", model)[0]["spec"]["template"]["spec"])
     spec["containers"][0]["volumeMounts"][0]["mountPropagation"] = propagation
     if "@" not in model:
         spec["volumes"][0]["csi"]["volumeAttributes"]["wholeReplica"] = "true"
@@ -159,9 +165,8 @@ def with_mounts(spec: Object, *mounts: Object) -> Object:
 
 def with_volume(spec: Object, name: str, **attributes: str) -> Object:
     """Another model, at /NAME."""
-    spec["volumes"].append(
-        {"name": name, "csi": spec["volumes"][0]["csi"] | {"volumeAttributes": attributes}}
-    )
+    csi = spec["volumes"][0]["csi"] | {"volumeAttributes": attributes | {"early": "true"}}
+    spec["volumes"].append({"name": name, "csi": csi})
     return with_mounts(spec, {"name": name, "mountPath": f"/{name}"})
 
 

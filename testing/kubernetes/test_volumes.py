@@ -23,6 +23,7 @@ from node import (
     replace,
     run,
     server,
+    start_early,
     under_run,
     until,
 )
@@ -79,6 +80,15 @@ def test_a_model_comes_inline_and_by_a_claim_and_labels_its_node() -> None:
     assert "kubernetes.io~csi" not in on_node("cat", "/proc/mounts")
 
 
+def test_by_default_a_pod_starts_only_once_its_version_is_whole() -> None:
+    model = Model("llama", 20)
+    pod = Pod("patient", example("deployment", model.version)[0]["spec"]["template"]["spec"])
+    until(pod.is_running)
+    assert model.cached()["ready"]
+    assert pod.kubectl("exec", "--", "stat", "-fc%T", "/models/llama") == "tmpfs"
+    assert_unharmed([pod], model)
+
+
 def test_each_name_of_a_version_has_a_label() -> None:
     model = Model("first", 1)
     second = chainload(f"publish {model.folder.name} --name=second --store={model.folder.parent}")
@@ -92,7 +102,7 @@ def test_each_pod_of_a_replica_starts_early_on_its_own_part() -> None:
     group = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]
     install_with(rate=RATE // 6)
     for rank, role in enumerate(["leader", "worker"]):
-        spec = json.loads(json.dumps(group[f"{role}Template"]["spec"]))
+        spec = start_early(json.loads(json.dumps(group[f"{role}Template"]["spec"])))
         only = spec["volumes"][0]["csi"]["volumeAttributes"]["only"]
         pods[only] = Pod(role, spec, LWS_WORKER_INDEX=str(rank))
 
