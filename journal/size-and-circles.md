@@ -28,3 +28,6 @@ So we expect that the other 8,900 lines can go only with features, and their pro
 | `chain` | 59 | 59 |
 
 Moves were enough: the types that a parent shares with its children go into files of their own. No test checks this, so circles may grow back.
+
+[chain-circle.patch](chain-circle.patch) ends the circle in `chain`, by moves alone. With it the workspace compiles and the crate's 131 unit tests pass; the simulator's tests were not run.
+It was not merged because other changes to that crate were under way.
