@@ -101,8 +101,8 @@ An open-ended request that later chunks join would read bytes that may yet be st
 
 - **Lenders read one chunk a request,** and a head borrows at most 64 at once. A version that few servers want can thus pass 3,000 requests a second, and from a bucket each head borrows under 2 GB/s.
 - **Twenty models on 100 Gb/s links end about 3 s later than they did, and so does their median.** The last few have one server each, whose links leave storage half idle.
-  Reserving readers for such a server did not help, and is what costs the median. [This patch](lone-server.patch) to the present code takes that rule out, and should be applied next:
-  with it three runs took 57.7, 58.7 and 59.7 s, with medians of 31.1 to 31.3, and the simulator's seeds with several versions passed.
+  Reserving readers for such a server did not help, and is what costs the median. That rule has since been taken out:
+  without it three runs took 57.7, 58.7 and 59.7 s, with medians of 31.1 to 31.3, and the simulator's seeds with several versions passed.
 - **One election for the fleet.** Versions that have different planners have different schedules. Only the cap on the rate is then divided, by the share of domains in reach.
 - **The canvass** still serves loads that their storage refuses.
 - **Blank agents whose registry is over 30 s late** still each read a copy ([P7b](bugs/P7b-no-councillor-in-reach.md)).

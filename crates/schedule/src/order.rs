@@ -65,9 +65,7 @@ fn needs(jobs: &[Job], order: &[usize], room: u32, width: u32) -> Vec<u32> {
     let (mut idle, mut draining) = (0u32, 0);
     for &at in order {
         let Job { demand: Demand { servers, left_bytes, readers, .. }, deadline } = jobs[at];
-        // One server's link may take no more than a third of the readers, and no width shows that until its turn.
         let by_then = readers.saturating_add(idle).saturating_mul(UNCROWDED).min(width).min(room);
-        let by_then = by_then.min(servers.saturating_mul(room.div_ceil(3)));
         let short = left_bytes as f64
             - f64::from(by_then) / f64::from(room) * (deadline - turn).max(left_bytes as f64);
         let need = short / turn.max(1.0) * f64::from(room);
