@@ -21,6 +21,8 @@ const REVIEW: Duration = Duration::from_millis(500);
 const LEEWAY: f64 = 1.03;
 /// Versions that come within this time have waited alike. A large one's manifest takes longer, and so does its last chunk's way round.
 const TOGETHER: Duration = Duration::from_secs(2);
+/// A version that has had readers for this long, and no chunk, would make no better use of more.
+const STALLED: Duration = Duration::from_secs(5);
 /// Reading may be this far ahead of the cap before a new version waits.
 const BURST: Duration = Duration::from_secs(1);
 /// Less than a load's backstop waits, while it has reason to hope.
@@ -68,6 +70,8 @@ struct Version {
     since: Duration,
     /// The most that has been left to read since then, of all versions. In any order, somebody waits for that much.
     floor: u64,
+    /// When it last read a chunk, or had no turn.
+    progressed: Duration,
     turn: Turn,
     usage: width::Usage,
     told: Option<Budget>,
@@ -92,6 +96,7 @@ impl<K: Ord + Copy> Schedule<K> {
             came,
             since: now,
             floor: 0,
+            progressed: now,
             turn,
             usage: width::Usage::default(),
             told: None,
@@ -99,6 +104,9 @@ impl<K: Ord + Copy> Schedule<K> {
         let version = self.versions.entry(key).or_insert_with(new);
         let old = std::mem::replace(&mut version.demand, demand);
         let read = demand.read_bytes.saturating_sub(old.read_bytes);
+        if read > 0 {
+            version.progressed = now;
+        }
         version.usage.bytes += read as f64;
         self.read_bytes = self.read_bytes.saturating_add(read);
         self.debt_bytes += read as f64;
@@ -136,10 +144,15 @@ impl<K: Ord + Copy> Schedule<K> {
         let mut all = Vec::from_iter(self.versions.iter_mut().filter(|(_, it)| it.demand.left_bytes > 0));
         let left = all.iter().fold(0, |sum: u64, (_, it)| sum.saturating_add(it.demand.left_bytes));
         all.iter_mut().for_each(|(_, it)| it.floor = it.floor.max(left));
+        all.iter_mut().filter(|(_, it)| !it.turn.is_on()).for_each(|(_, it)| it.progressed = now);
         let lasting = all.iter_mut().filter(|(_, it)| !it.demand.is_brief);
         let usages = lasting.map(|(_, it)| (&mut it.usage, it.demand.reading));
         let width = self.width.review(usages, whole.readers, seconds);
         let job = |it: &Version| {
+            if it.progressed + STALLED < now {
+                // It goes last, with one reader and any that nobody else can use.
+                return Job { demand: Demand { servers: 0, ..it.demand }, deadline: f64::INFINITY };
+            }
             let waited = self.read_bytes - it.came;
             Job { demand: it.demand, deadline: it.floor as f64 * LEEWAY - waited as f64 }
         };

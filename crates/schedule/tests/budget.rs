@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use chainload_abilities::known_bug;
 use chainload_schedule::{Budget, Demand, Schedule};
 use fastrand::Rng;
 
@@ -31,14 +32,15 @@ fn shares_keep_to_the_budget_and_use_all_of_it() {
         let whole = Budget { readers: budget, bytes_per_second: Some(rate) };
         let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
         let (mut schedule, mut shares) = (Schedule::default(), vec![whole; count]);
-        // Until the first has waited 8 s.
-        for step in 0..16 {
+        for step in 0..(count as u32 * 12).max(16) {
+            // One that has waited 8 s has a turn beyond the budget.
+            let may_exceed = step >= 16 && count > budget as usize;
             demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
             review(&mut schedule, whole, &mut shares, STEP * step);
             let of = |is_brief| shares.iter().zip(&demands).filter(move |it| it.1.is_brief == is_brief);
             let sum = |is_brief| of(is_brief).map(|it| it.0.readers).sum::<u32>();
             assert!(count > 1 || shares == [whole]);
-            assert!(sum(false) <= budget && sum(false) + sum(true) < budget * 2);
+            assert!(may_exceed || (sum(false) <= budget && sum(false) + sum(true) < budget * 2));
             assert!(shares.iter().filter_map(|it| it.bytes_per_second).sum::<u64>() <= rate);
             if shares.iter().zip(&demands).any(|(share, demand)| share.readers < demand.readers) {
                 let usable = shares.iter().zip(&demands).map(|(it, of)| it.readers.min(of.readers.max(1)));
@@ -48,7 +50,7 @@ fn shares_keep_to_the_budget_and_use_all_of_it() {
             for (demand, share) in demands.iter_mut().zip(&shares) {
                 demand.reading = share.readers.max(demand.reading * rng.u32(..2));
             }
-            assert!(demands.iter().filter(|it| it.reading > 0).count() as u32 <= budget * 2);
+            assert!(may_exceed || demands.iter().filter(|it| it.reading > 0).count() as u32 <= budget * 2);
         }
     }
 }
@@ -70,6 +72,31 @@ fn no_version_waits_over_eight_seconds_though_every_read_hangs() {
             assert!(last_read.iter().all(|&last| step - last <= 16), "one has had no turn");
         }
     }
+}
+
+/// The share of a version that comes 10 s after six others, which are smaller and have read nothing.
+fn share_beside_hung_versions(bytes_per_second: Option<u64>) -> Budget {
+    let whole = Budget { readers: 32, bytes_per_second };
+    let hung = Demand { servers: 3, left_bytes: 1 << 30, readers: 6, reading: 6, ..Demand::default() };
+    let sound = Demand { servers: 1, left_bytes: 1 << 31, reading: 0, ..hung };
+    let (mut schedule, mut shares) = (Schedule::default(), [whole; 7]);
+    (0..6).for_each(|at| schedule.set_demand(at, Some(hung), Duration::ZERO));
+    (0..20).for_each(|step| review(&mut schedule, whole, &mut shares, STEP * step));
+    schedule.set_demand(6, Some(sound), STEP * 20);
+    review(&mut schedule, whole, &mut shares, STEP * 20);
+    assert!(shares.iter().all(|it| it.readers > 0));
+    shares[6]
+}
+
+#[test]
+fn versions_that_read_nothing_leave_the_readers_to_one_that_can() {
+    assert_eq!(share_beside_hung_versions(None).readers, 6);
+}
+
+#[test]
+fn versions_that_read_nothing_leave_the_cap_to_one_that_can() {
+    let rate = share_beside_hung_versions(Some(1000)).bytes_per_second;
+    known_bug("P25", "held back", || assert!(rate >= Some(500), "held back to {rate:?}"));
 }
 
 #[test]

@@ -163,6 +163,8 @@ fn any_models_end_near_the_floor() {
         });
         let slowest = play(Order::Schedule, &models, 50.0, true).into_iter().fold(0.0, f64::max);
         let floor = ends.fold(0.0, f64::max);
-        assert!(slowest < floor * 1.1 + 2.0, "{slowest} s for {floor}: {models:?}");
+        // Those that come within 2 s count as having waited alike.
+        let slack = if models.windows(2).any(|it| it[1].at - it[0].at < 2.0) { 1.0 } else { 0.5 };
+        assert!(slowest < floor * 1.1 + slack, "{slowest} s for {floor}: {models:?}");
     }
 }
