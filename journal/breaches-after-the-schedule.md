@@ -15,3 +15,12 @@ At 0bbdfe52 seven fleets ran at once, beside other work. At 1a529e33 eleven did,
 | 6, slow nodes | `collapse-pair` | 0bbdfe52 | A collapsed mate held a healthy node for 15.1 s, against 10. |
 
 At 1a529e33, 400 servers with faults served after 87.0 s in one run. That seed had taken 94.6 s on another machine, before leaders [claimed only part of their losses](receivers.md).
+
+## Traced since
+
+| promise | what it was |
+| --- | --- |
+| 5 | New, and fixed: [R8c](bugs/R8c-slower-lender-looks-overdue.md). |
+| 11 | [N9](bugs/N9-slow-reader-in-a-large-rack.md), now partly fixed. |
+| 6 | [P6](bugs/P6-collapsed-loader.md). In 80 more trials, three took 10.0 to 10.7 s, all behind queues of 1 or 4 s. The healthy mate was judged slow too, and in two the collapsed one had left its planner. Where the logs were read to the end, the fall was proven after 11 s. |
+| 13 | Probably [P13](bugs/P13-flooded-link.md), whose tail reaches 42 s. It did not recur in 32 trials, of which the slowest took 31 s, so this one was not traced. |

@@ -1,5 +1,5 @@
 # N9. A slow reader of storage holds up its rack for longer than in 0.2.0
-Status: open
+Status: partly fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -16,3 +16,8 @@ So the simulator does not show the depth. Its test fails because one chunk of 4 
 The outside check's promise 11 then held in all six trials, on the three seeds on which it had broken in three, and so did simulated chunks of up to 1 MiB.
 But a head at 2% with 19 small reads open had them made again, in `a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice`. Most of that wait was its own queue, which promise 5 says not to count.
 Dividing the wait by the reads in flight would keep the promise, and lose the cure. The simulated case of 4 MiB cannot pass either way, since twenty times its usual is 17 s.
+
+## Partly fixed
+
+A head has many reads open because it was quick a moment ago. If it now gets under a twenty-fifth of that, its way to storage has fallen, which is a failure whatever its queue. [The journal](../overdue-reads.md) has the rule and its runs.
+`a_reader_whose_way_to_storage_falls_holds_up_nobody_in_a_fleet_of_one_rack` fails without it. A head that was never twenty-five times quicker in this load is still waited for.

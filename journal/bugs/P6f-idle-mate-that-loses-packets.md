@@ -20,3 +20,5 @@ At a load of 140 it then needed over three minutes to meet a slow load, so four 
 
 A borrower takes a read back once that has taken 5 s and twenty times its own, whatever the cause (`Head::recall_overdue`). Promise 5 now counts that as a failure.
 All 144 loads of the test kept their 13 s, at a machine load of 80. With eight racks side by side and a load of 130, one took 14.5 s. Random loss, and a loader with a wrong MTU, have not been run again.
+
+Since [R8c](R8c-slower-lender-looks-overdue.md), that rule needs to know the lender's usual time. So a borrower also gives a read up if no byte of its chunk has come in 6 s while the lender answers calls at once. The test still passes.

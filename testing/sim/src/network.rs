@@ -145,8 +145,9 @@ impl Network {
         saved
     }
 
-    /// Sets the shares of their rates that the host's link and its rack's uplink have, for what is queued too.
-    pub fn set_shares(&mut self, host: HostId, node: f64, uplink: f64, now: Time) {
+    /// Sets the shares of their rates that the host's link, its rack's uplink and its way to storage have, for what is queued too.
+    pub fn set_shares(&mut self, host: HostId, [node, uplink, storage]: [f64; 3], now: Time) {
+        self.links[self.storage_per_node[host]].set_share(storage, now);
         for (duplex, share) in [(self.nodes[host], node), (self.uplinks[self.rack_of[host]], uplink)] {
             self.links[duplex.out].set_share(share, now);
             self.links[duplex.inward].set_share(share, now);
@@ -227,10 +228,10 @@ mod tests {
     #[test]
     fn queued_chunks_speed_up_when_their_link_recovers() {
         let mut network = network();
-        network.set_shares(0, 1.0, 0.05, ms(0));
+        network.set_shares(0, [1.0, 0.05, 1.0], ms(0));
         let reads = [0, 1].map(|host| network.carry_from_storage(host, CHUNK, ms(0)));
         assert_eq!(reads.each_ref().map(|read| due_ms(&network, read)), [20_000.0, 40_000.0]);
-        network.set_shares(0, 1.0, 1.0, ms(10_000));
+        network.set_shares(0, [1.0, 1.0, 1.0], ms(10_000));
         assert_eq!(reads.each_ref().map(|read| due_ms(&network, read)), [10_500.0, 11_500.0]);
     }
 
@@ -238,7 +239,7 @@ mod tests {
     fn queued_chunks_slow_down_with_their_link() {
         let mut network = network();
         let first = network.carry(0, 2, CHUNK, ms(0));
-        network.set_shares(2, 0.05, 1.0, ms(500));
+        network.set_shares(2, [0.05, 1.0, 1.0], ms(500));
         let second = network.carry(3, 2, CHUNK, ms(500));
         assert_eq!([due_ms(&network, &first), due_ms(&network, &second)], [10_500.0, 30_500.0]);
     }

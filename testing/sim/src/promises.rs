@@ -138,16 +138,21 @@ impl World<'_> {
         match fault {
             Fault::Starve(_) | Fault::ClockAhead(_) | Fault::Far(_) => false,
             Fault::Slow(share) => share <= FAILED_SHARE && has_carried(host),
+            Fault::SlowStorage(share) => share <= FAILED_SHARE && self.hosts[host].read_storage_at.is_some(),
             Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
             _ => true,
         }
     }
 
-    /// A lent read has failed once it has taken 5 s and twenty times what it takes any other host. That excuses a second
-    /// read only of what this lender had begun for this host by then.
+    /// A lent read has failed once it has taken 5 s and twenty times what its slowest link needs for it, unless the
+    /// lender's own load is in its way. That excuses a second read only of what this lender had begun for this host by then.
     pub fn check_overdue(&mut self, (host, reader): (HostId, HostId), bytes: usize, waited: Time) {
-        let usual = Time::from_secs_f64(bytes as f64 / self.scenario.fleet.storage_per_node);
-        if host != reader && waited >= Node::PROOF.max(usual * 20) {
+        let fleet = &self.scenario.fleet;
+        let path = [fleet.link_of(reader), fleet.link_of(host), fleet.uplink_of(fleet.rack_of(reader))];
+        let usual =
+            Time::from_secs_f64(bytes as f64 / path.into_iter().fold(fleet.storage_per_node, f64::min));
+        let is_idle = || self.hosts[reader].copies.iter().all(|copy| copy.coming.is_empty());
+        if host != reader && waited >= Node::PROOF.max(usual * 20) && is_idle() {
             self.overdue.insert((reader, host), self.agenda.now);
         }
     }

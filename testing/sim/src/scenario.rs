@@ -146,6 +146,8 @@ pub enum Fault {
     /// The host's link drops to this share.
     Slow(f64),
     SlowUplink(f64),
+    /// The same for its way to storage alone.
+    SlowStorage(f64),
     /// The host moves this much further from every other, one way. That is no failure.
     Far(Time),
     Freeze,

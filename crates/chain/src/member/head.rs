@@ -31,6 +31,8 @@ const MAX_READS: usize = 512;
 const READ_BYTES: f64 = (4 << 20) as f64;
 /// Only our own reads go beyond this, and only to make up for the store's delay. A lender holds each in its own memory.
 const USUAL_MAX_READS: usize = 64;
+/// Promise 5's twentieth, with a margin for bytes that come in bursts.
+const FALLEN_STORAGE: f64 = 1.0 / 25.0;
 
 pub struct Head {
     permit: Permit,
@@ -55,6 +57,8 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// When our own storage last gave us a chunk.
     read_at: Option<Time>,
+    /// The most bytes a second that it has sustained.
+    peak_rate: f64,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
     /// Bytes a second that we may read, whatever cap the permit has.
@@ -79,6 +83,9 @@ struct Channel {
     backoff: Backoff,
     /// A lender whose read we took back is not asked again in this load, unless our own storage fails us.
     was_overdue: bool,
+    /// See [`Plan::lender_peaks`](crate::talk::Plan::lender_peaks). We are told only of lenders in our domain.
+    peak: u64,
+    is_loading: bool,
     /// The last read under a cap: since when it is being paid for, and its length.
     owed: (Time, u32),
 }
@@ -99,6 +106,13 @@ impl Channel {
         }
         lines.act(if run.len() > 1 { Action::Read(run) } else { Action::Fetch(source, run.start) });
         len
+    }
+
+    /// What a lender usually takes over a chunk, as far as anyone knows. One that is not known to be quick may just be slow.
+    fn usual(&self) -> Option<Time> {
+        // A lent chunk crosses its link twice.
+        let by_peak = self.window.bytes() / self.window.len() as f64 * 2.0 / self.peak as f64;
+        self.window.fastest().or(Time::try_from_secs_f64(by_peak).ok()).filter(|_| !self.is_loading)
     }
 
     /// When the next read is allowed. Only today's cap counts, since any planner may have set the last.
@@ -130,6 +144,7 @@ impl Default for Head {
             is_resting: false,
             checked: None,
             read_at: None,
+            peak_rate: 0.0,
             backlogged: None,
         }
     }
@@ -151,6 +166,14 @@ impl Head {
             self.give_back();
         }
         self.permit = permit;
+    }
+
+    pub fn set_lender_peaks(&mut self, peaks: &[(Addr, Option<u64>)]) {
+        for &(lender, peak) in peaks {
+            if let Some(channel) = self.channels.get_mut(&Source::Lender(lender)) {
+                (channel.peak, channel.is_loading) = (peak.unwrap_or(0), peak.is_none());
+            }
+        }
     }
 
     pub fn grant(&mut self, chunks: &ChunkSet) {
@@ -456,20 +479,35 @@ impl Head {
         self.is_resting = traffic.should_rest && is_alone && own.is_sluggish();
     }
 
-    /// Takes reads back from a lender that has failed, or is long overdue by what reads take us, once we have none left to make.
+    /// Takes reads back from a lender that has failed, or is long overdue both by what reads take it and by what they take us,
+    /// once we have none left to make.
     pub fn recall_overdue(&mut self, is_running: bool, lines: &mut Lines) {
         let own = Some(self.own_reads().0).filter(|own| is_running && own.is_empty() && !lines.is_full());
         // The last read may have queued behind a few of ours, or shown that storage has slowed down.
-        let Some(usual) = own.and_then(|own| Some(own.fastest()?.max(own.latest()? / 4))) else { return };
-        for (&source, Channel { window, depth, was_overdue, .. }) in &mut self.channels {
-            let (Source::Lender(lender), Some((_, asked))) = (source, window.oldest()) else { continue };
-            let waited = lines.waited(depth.due_since(asked));
-            let is_overdue = self.permit.heads > 0 && is_long_overdue(waited, usual);
+        let Some(ours) = own.and_then(|own| Some(own.fastest()?.max(own.latest()? / 4))) else { return };
+        for (&source, channel) in &mut self.channels {
+            let (Source::Lender(lender), Some((_, asked))) = (source, channel.window.oldest()) else {
+                continue;
+            };
+            let waited = lines.waited(channel.depth.due_since(asked));
+            let is_overdue = self.permit.heads > 0
+                && channel.usual().is_some_and(|it| is_long_overdue(waited, it.max(ours)));
             if is_overdue || (waited > STALL && lines.known_failure(lender, asked).is_some()) {
-                *was_overdue = true;
+                channel.was_overdue = true;
                 lines.act(Action::Abort(source));
             }
         }
+    }
+
+    /// Whether our way to storage has room for only a sliver of what it has carried. Our own reads must be all that is
+    /// coming, so no queue of ours explains it. They may be many, and each may take under 5 s by itself.
+    pub fn has_storage_fallen(&self, traffic: &Traffic, lines: &Lines) -> bool {
+        let own = self.own_reads().0;
+        let is_alone = own.bytes() >= traffic.in_flight as f64 && traffic.lending.is_none();
+        is_alone
+            && own.oldest().is_some_and(|(_, asked)| lines.waited(asked) > PROOF)
+            && !lines.is_lagging()
+            && traffic.steady_inflow.is_some_and(|rate| rate < self.peak_rate * FALLEN_STORAGE)
     }
 
     /// What we are reading when our link falls is better read by others, and its queue keeps us from saying so.
@@ -513,7 +551,11 @@ impl Head {
         let is_abandoned = self.abandoned.remove(chunk);
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
-            self.read_at = (source == Source::Storage).then_some(now).or(self.read_at);
+            if source == Source::Storage {
+                // A shaper passes a lone chunk in a flash, and a bunch flatters a rate.
+                let sustained = channel.window.speed(now).min(channel.window.rate(memory, now));
+                (self.read_at, self.peak_rate) = (Some(now), self.peak_rate.max(sustained));
+            }
             return None;
         }
         if self.recalled.contains_key(&chunk) && is_abandoned {

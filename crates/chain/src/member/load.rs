@@ -84,6 +84,7 @@ impl Load {
         if self.is_running {
             self.downloader.set_feeds(&plan.feeds, &plan.imports, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
+            self.head.set_lender_peaks(&plan.lender_peaks);
             // If our own link has fallen too, nothing would come any sooner.
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
             self.is_condemned = plan.fallen == [lines.me];
@@ -341,6 +342,7 @@ impl Load {
                 || (traffic.has_seen_jam
                     && !traffic.may_be_sending
                     && fallen().any(|up| up.feed.distance == 0 && lines.could_fill(up.feed.from))),
+            has_storage_fallen: self.head.has_storage_fallen(traffic, lines),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
             is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own

@@ -108,6 +108,7 @@ impl DomainPlanner {
         lines: &mut Lines,
     ) -> bool {
         if is_tick {
+            self.roster.has_no_upstream = self.route.primaries().next().is_none();
             self.roster.tick(lines);
             self.has_declined = false;
             self.follower.set_stats(self.stats());
@@ -246,6 +247,7 @@ impl DomainPlanner {
 
     fn replan(&mut self, lines: &mut Lines) {
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
+        self.layout.note_lender_peaks(&old, &self.roster);
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for addr in self.layout.importers() {

@@ -314,6 +314,8 @@ pub struct LinkStats {
     pub may_be_sending: bool,
     /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
     pub has_fallen: bool,
+    /// Its reads of storage are seconds old, and come at a sliver of the rate that they had in this load.
+    pub has_storage_fallen: bool,
     /// It trickles while an upstream in its domain has more for it, and distance does not explain that.
     pub is_stalled: bool,
     /// The same for an upstream in another domain. The narrow link may then be one that the whole domain shares.
@@ -383,6 +385,10 @@ pub struct Plan {
     /// Members whose links have fallen. What is being fetched from them is not waited for.
     #[serde(with = "bounds::addrs")]
     pub fallen: Vec<Addr>,
+    /// Members that lend to it, or have, with the most bytes a second that their links have carried. `None` once a load
+    /// of their own shares the link.
+    #[serde(with = "bounds::few")]
+    pub lender_peaks: Vec<(Addr, Option<u64>)>,
     pub permit: Permit,
 }
 

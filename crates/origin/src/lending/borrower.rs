@@ -29,6 +29,8 @@ use crate::{
 
 const BETWEEN_INQUIRIES: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
+/// Several round trips, and a twentieth of the 5 s after which a transfer may be given up.
+const PROMPT_CALL: Duration = Duration::from_millis(250);
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
 
@@ -94,7 +96,8 @@ async fn report_lack(lender: SocketAddr, model: ModelRef, storage: Arc<Storage>)
 }
 
 /// Many lenders share our link, and TCP can back off for seconds after losses there. To give up would
-/// be to read the chunk twice, so a stall is waited out for as long as the lender takes calls.
+/// be to read the chunk twice, so a stall is waited out for as long as the lender takes calls. But if no byte
+/// of the chunk ever comes on a path with no queue, that path drops large packets.
 async fn receive(
     connection: &mut Connection,
     lender: SocketAddr,
@@ -109,7 +112,11 @@ async fn receive(
         if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
             return Err(error);
         }
+        let called = Instant::now();
         storage.caller.call(lender, &Hello::Lend).await?;
+        if stalls > 1 && decoder.wire_bytes() == 0 && called.elapsed() < PROMPT_CALL {
+            return Err(error);
+        }
         tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
         began = Instant::now();
     }

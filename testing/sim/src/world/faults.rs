@@ -61,7 +61,9 @@ impl World<'_> {
             self.hosts[id].faults.push((step, fault));
             self.hosts[id].was_struck |= is_local;
             match fault {
-                Fault::Slow(_) | Fault::SlowUplink(_) | Fault::Far(_) => self.reshape(id),
+                Fault::Slow(_) | Fault::SlowUplink(_) | Fault::SlowStorage(_) | Fault::Far(_) => {
+                    self.reshape(id)
+                }
                 Fault::Freeze | Fault::Flap(_) | Fault::Stutter(..) | Fault::Starve(_) => {
                     self.take_turn(step, id)
                 }
@@ -165,7 +167,8 @@ impl World<'_> {
         let node = self.share_of(host, |fault| if let Fault::Slow(to) = fault { 1.0 - to } else { 0.0 });
         let lost = |host| self.share_of(host, |f| if let Fault::SlowUplink(to) = f { 1.0 - to } else { 0.0 });
         let uplink = self.find(&Who::Rack(rack)).into_iter().map(lost).fold(0.0, f64::max);
-        self.network.set_shares(host, 1.0 - node, 1.0 - uplink, now);
+        let storage = self.share_of(host, |f| if let Fault::SlowStorage(to) = f { 1.0 - to } else { 0.0 });
+        self.network.set_shares(host, [node, uplink, storage].map(|lost| 1.0 - lost), now);
         let moved = self.share_of(host, |f| if let Fault::Far(by) = f { by.as_secs_f64() } else { 0.0 });
         let usual = self.scenario.fleet.far_hosts.get(host).copied().unwrap_or_default();
         self.network.set_distance(host, usual + Time::from_secs_f64(moved));

@@ -53,6 +53,8 @@ pub struct World<'a> {
     /// The steps whose faults are in force, and whom they struck.
     strikes: Vec<(usize, Vec<HostId>)>,
     last_waited: Time,
+    /// When the bucket will have answered every read so far.
+    answered_by: Time,
     /// Whether anything has happened yet that frees the fleet from promise 5.
     pub has_failures: bool,
     /// By lender and borrower: when a read was last seen to be long overdue.
@@ -186,6 +188,7 @@ impl<'a> World<'a> {
             steps_left: 0,
             strikes: Vec::new(),
             last_waited: Time::ZERO,
+            answered_by: Time::ZERO,
             has_failures: false,
             overdue: FxHashMap::default(),
             last_due: FxHashMap::default(),
@@ -254,6 +257,12 @@ impl<'a> World<'a> {
         }
     }
 
+    /// A cancelled load lets its reads land, so it cannot be idle until the bucket has answered them.
+    fn idle_by(&self) -> Time {
+        let usual = self.last_waited + WIND_DOWN;
+        usual.max(self.answered_by.min(usual) + WIND_DOWN / 4)
+    }
+
     /// Once those who must finish have, mends everything, and waits for the rest. Returns true at the end.
     fn inspect(&mut self) -> bool {
         let now = self.agenda.now;
@@ -264,7 +273,7 @@ impl<'a> World<'a> {
         } else if !self.strikes.is_empty() {
             self.strikes.clone().into_iter().for_each(|(step, _)| self.recover(step));
             self.last_waited = now;
-        } else if self.last_waited + WIND_DOWN < now {
+        } else if self.idle_by() < now {
             self.violate("going idle", format!("these are still busy: {:?}", self.busy_nodes()));
         } else {
             return self.busy_nodes().is_empty();

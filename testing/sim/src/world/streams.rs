@@ -1,7 +1,7 @@
 //! Chunks and manifests on their way. Fetches from one source are served in the order asked, unless it is a bucket.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
@@ -31,8 +31,8 @@ pub struct Stream {
     from_life: u32,
     reads_storage: bool,
     source: Source,
-    /// Reads that a bucket has yet to begin answering.
-    unanswered: BTreeSet<ChunkId>,
+    /// Reads that a bucket has yet to begin answering, and when they were asked for.
+    unanswered: BTreeMap<ChunkId, Time>,
     /// Reads that a lender of another rack may not make yet, and those that it may not make at all.
     ungranted: BTreeSet<ChunkId>,
     refused: BTreeSet<ChunkId>,
@@ -93,7 +93,8 @@ impl<'a> World<'a> {
             self.check_fetch(host, model, chunk);
             let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(host, source));
             self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
-            self.stream(number).unanswered.insert(chunk);
+            let now = self.agenda.now;
+            self.stream(number).unanswered.insert(chunk, now);
             if let Some(lender) = self.streams[&number].from.filter(|_| self.needs_grant(number)) {
                 self.stream(number).ungranted.insert(chunk);
                 self.agenda.after(
@@ -103,6 +104,7 @@ impl<'a> World<'a> {
             }
             match wait {
                 Some(wait) => {
+                    self.answered_by = self.answered_by.max(now + wait);
                     self.agenda.after(wait, Due::Agent(host, Task::FirstByte(number, chunk)));
                 }
                 None => self.answer_read(number, chunk),
@@ -154,8 +156,9 @@ impl<'a> World<'a> {
     }
 
     pub(super) fn answer_read(&mut self, number: u64, chunk: ChunkId) {
+        self.check_unanswered(number);
         if let Some(stream) = self.streams.get_mut(&number)
-            && stream.unanswered.remove(&chunk)
+            && stream.unanswered.remove(&chunk).is_some()
         {
             stream.waiting.push_back(Cargo::Chunk(chunk));
             self.launch(number);
@@ -168,7 +171,7 @@ impl<'a> World<'a> {
         let (cargo, now, stream) = (Cargo::Chunk(chunk), self.agenda.now, self.stream(number));
         let waiting =
             stream.waiting.iter().position(|it| *it == cargo).and_then(|at| stream.waiting.remove(at));
-        if stream.unanswered.remove(&chunk) || waiting.is_some() {
+        if stream.unanswered.remove(&chunk).is_some() || waiting.is_some() {
             if self.is_path_open(&self.streams[&number]) {
                 self.serve(number, cargo);
             }
@@ -208,7 +211,19 @@ impl<'a> World<'a> {
 
     pub(super) fn abort(&mut self, host: HostId, model: ModelId, source: Source) {
         if let Some(&number) = self.transfer(host, model).streams.get(&key_of(source)) {
+            self.check_unanswered(number);
             self.break_stream(number);
+        }
+    }
+
+    /// A bucket's late first byte makes a lent read overdue too.
+    fn check_unanswered(&mut self, number: u64) {
+        let Some(Stream { to, from: Some(lender), model, unanswered, .. }) = self.streams.get(&number) else {
+            return;
+        };
+        if let Some((&chunk, &asked)) = unanswered.iter().min_by_key(|(_, asked)| **asked) {
+            let bytes = self.manifests[*model].chunk(chunk).len as usize;
+            self.check_overdue((*to, *lender), bytes, self.agenda.now - asked);
         }
     }
 
@@ -309,7 +324,7 @@ impl<'a> World<'a> {
             from_life: from.map_or(0, |from| self.hosts[from].life),
             reads_storage,
             source,
-            unanswered: BTreeSet::new(),
+            unanswered: BTreeMap::new(),
             ungranted: BTreeSet::new(),
             refused: BTreeSet::new(),
             waiting: VecDeque::new(),
@@ -344,7 +359,7 @@ impl<'a> World<'a> {
                 sites.iter().for_each(|&site| self.site_bytes[site] -= unreceived);
             }
         }
-        stream.waiting.extend(std::mem::take(&mut stream.unanswered).into_iter().map(Cargo::Chunk));
+        stream.waiting.extend(std::mem::take(&mut stream.unanswered).into_keys().map(Cargo::Chunk));
         stream.flying.extend(stream.waiting.drain(..).map(|cargo| Flight::failed(cargo, now)));
         Some(stream)
     }

@@ -45,6 +45,21 @@ fn a_lender_that_was_always_slow_is_waited_for() {
     }
 }
 
+/// Host 1 has loaded before, so its link is known. It lends, and then perhaps fills its link with a load of its own.
+#[test]
+fn a_slower_lender_behind_a_deep_queue_is_waited_for() {
+    for (share, loads_at) in [(1.0 / 64.0, None), (1.0 / 16.0, Some(100.3)), (1.0 / 16.0, Some(101.0))] {
+        let mut fleet = Fleet::larkspur(vec![2], 1.0);
+        (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (4e6, 4e6, 40e6, 2e6);
+        fleet.node_speeds = vec![1.0, share];
+        fleet.set_queues(ms(1200), false);
+        let model = Model { bytes: 4 << 20, files: 1, chunk_bytes: 256 << 10 };
+        let scenario = Scenario { models: vec![model; 2], ..Scenario::new(fleet, model) };
+        let scenario = scenario.at(0.0, Step::Load(Who::Host(1), 1)).at(100.0, load(0));
+        play(loads_at.into_iter().fold(scenario, |scenario, at| scenario.at(at, load(1))));
+    }
+}
+
 /// The checker's `delays`, in mid-load. A stream then gets only four chunks through in a round trip.
 fn moving_away(chunk_kib: u32, one_way_ms: u64) -> Scenario {
     let mut fleet = Fleet::larkspur(vec![3, 3, 1], 1.0);

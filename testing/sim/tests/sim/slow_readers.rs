@@ -66,6 +66,39 @@ fn a_slow_reader_holds_up_nobody_in_a_fleet_of_one_rack() {
     known_bug("P23", "held up", || assert_prompt(0.01, fleet(&[4], 4096)));
 }
 
+/// It then has the reads in flight that suited its earlier rate, and each takes it 5 s by itself.
+#[test]
+fn a_reader_whose_way_to_storage_falls_holds_up_nobody_in_a_fleet_of_one_rack() {
+    for (size, chunk_kib) in [(16, 128), (4, 128), (2, 128), (4, 1024)] {
+        let mut scenario = fleet(&[size], chunk_kib);
+        scenario.fleet.storage_per_node = 10e6;
+        let usual = play(scenario.clone()).iter().map(|report| report.slowest(false)).fold(0.0, f64::max);
+        for host in [0, size - 1] {
+            for report in
+                play(scenario.clone().at(0.7, for_good(Who::Host(host), Fault::SlowStorage(0.0025))))
+            {
+                let delay = report.slowest(false) - usual;
+                assert!(
+                    delay <= LIMIT_SECONDS,
+                    "held up for {delay:.1} s by host {host} of {size}: {report}"
+                );
+                assert!(report.storage_copies < 1.15, "{report}");
+            }
+        }
+    }
+}
+
+/// One chunk then takes 6 s, and that is no failure.
+#[test]
+fn a_way_to_storage_that_drops_to_a_fifteenth_is_waited_for() {
+    for who in [Who::Host(0), Who::All] {
+        assert_copies_at_most(
+            1.001,
+            fleet(&[4], 2048).at(1.5, for_good(who, Fault::SlowStorage(1.0 / 15.0))),
+        );
+    }
+}
+
 #[test]
 fn a_slow_reader_does_not_keep_the_only_permit() {
     let mut scenario = fleet(&[2, 2], 128);

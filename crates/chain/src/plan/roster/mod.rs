@@ -63,6 +63,8 @@ pub struct Roster {
     written_off: BTreeMap<Addr, (Proof, ChunkSet)>,
     /// Why we plan for our own node alone.
     pub why_alone: Option<Proof>,
+    /// No other domain feeds ours, so none would [hedge](crate::plan::grants::hedges) its late reads.
+    pub has_no_upstream: bool,
     /// From this node's own manifest, which no follower's word can outweigh.
     pub true_count: Option<u32>,
     pub grants: GrantTable,
@@ -404,7 +406,11 @@ impl Roster {
         if !report.late.is_empty() {
             self.late.push((entry.addr, report.late.common(&self.grants.granted_to(entry.addr))));
         }
+        let had_peak = entry.stats.peaks.link > 0;
         entry.stats = report.stats.unwrap_or(entry.stats);
+        // A plan tells a head its lenders' peak rates.
+        let is_lender = self.level == Level::Domain && !entry.state.lenders.is_empty();
+        self.is_dirty |= is_lender && !had_peak && entry.stats.peaks.link > 0;
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.state.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();

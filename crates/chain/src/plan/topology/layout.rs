@@ -12,7 +12,7 @@ use super::{
     ring::{Ring, Upstreams},
 };
 use crate::{
-    Addr, Part,
+    Addr, Part, Want,
     health::Health,
     lanes::Lane,
     lot,
@@ -62,6 +62,17 @@ impl Layout {
             (plan.fallen, plan.permit) = (fallen.clone(), permits.remove(addr).unwrap_or_default());
         }
         layout
+    }
+
+    /// A lender that has left a head's permit may still be reading for it.
+    pub fn note_lender_peaks(&mut self, old: &Self, roster: &Roster) {
+        for (addr, plan) in &mut self.plans {
+            let former = old.plans.get(addr).into_iter().flat_map(|it| &it.lender_peaks).map(|it| it.0);
+            let lenders = BTreeSet::from_iter(former.chain(plan.permit.lenders.iter().copied()));
+            let peak = |it: &Entry| (it.state.want == Want::Nothing).then_some(it.stats.peaks.link);
+            plan.lender_peaks =
+                lenders.into_iter().filter_map(|it| Some((it, peak(roster.entries.get(&it)?)))).collect();
+        }
     }
 
     /// Each of them once.
