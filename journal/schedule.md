@@ -70,6 +70,8 @@ These are simulated with the real state machines, by `cargo run --release --exam
 | Waits that count from each version's very first ask | The rare model's manifest came a second sooner, so it went first, and the large one's ring drained after the floor: 28.0 s. Those within 2 s are now alike. |
 | For twenty models on real links, not offering a lender that reads for another version | 56.8 and 58.5 s, with medians of 34.4 and 31.8. With a width of a third from the start too: 59.9 and 62.4, with 29.5 and 29.3. |
 | There, recruiting no other domains | 61.2 and 67.8 s. |
+| Reserving readers for the last version, as if each of its servers could keep only four busy | Simulated, the large model's servers waited 23.9 s for 21, and the slowest gained nothing. |
+| Leaving a version that is ending half of its readers, and not two thirds | Simulated, the target was level, and the median beside small models went from 6.1 s to 6.5. |
 | Putting off a change of permits, also when they shrink | The first version to ask kept nine readers for 4 s on a share of one. |
 
 ## Lenders anywhere

@@ -77,7 +77,9 @@ impl Share {
         let permits =
             routes.iter().filter(|(addr, _)| roster.grants.is_reading(**addr)).map(|(_, it)| &it.permit);
         let reading: u32 = permits.map(|it| it.heads.max(1) + it.lenders.len() as u32).sum();
-        self.is_ending = reading > 0 && roster.grants.pool.is_empty();
+        // Stolen chunks pass through the pool. If that ended it, the next version's readers would lose their grants each time.
+        let in_transit = if self.is_ending { roster.grants.granted().len() } else { 0 };
+        self.is_ending = reading > 0 && roster.grants.pool.len() <= in_transit;
         if self.is_ending {
             // Reports lag, and the next version's readers take as long again to begin.
             readers = u32::div_ceil(reading * 2, 3);
