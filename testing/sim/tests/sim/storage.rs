@@ -30,6 +30,17 @@ fn idle_racks_read_for_one_replica() {
     }
 }
 
+#[test]
+fn idle_racks_read_under_a_cap_only_if_it_is_far_off() {
+    let capped = |cap| {
+        let mut scenario = one_replica();
+        scenario.fleet.max_storage_rate = Some(cap);
+        play(scenario)
+    };
+    capped(40_000_000).iter().for_each(|report| assert!(report.slowest(false) < 8.0, "{report}"));
+    capped(300_000).iter().for_each(|report| assert!(report.peak_readers <= 4, "{report}"));
+}
+
 /// The simulator checks promise 5. Each later rack finds the holders too slow, and may read a copy, with the same lenders.
 #[test]
 fn a_rack_that_has_read_a_chunk_for_one_does_not_read_it_for_another() {

@@ -64,7 +64,11 @@ impl Share {
         let (lasted, read) = (now - since, demand.read_bytes as f64);
         let is_long =
             self.grew + BEAT * 2 <= now && demand.left_bytes as f64 * lasted.div_duration_f64(DEAD) > read;
-        let is_favoured = given.readers > 1 && given.bytes_per_second.is_none();
+        // The first reads take a moment, so the cap must be far off.
+        let is_capped = given
+            .bytes_per_second
+            .is_some_and(|cap| read == 0.0 || read * 4.0 > cap as f64 * lasted.as_secs_f64());
+        let is_favoured = given.readers > 1 && !is_capped;
         let is_worth_it = is_long && is_favoured && self.left >= WORTH_RECRUITING && !self.is_ending;
         if is_worth_it { self.whole.readers - demand.readers } else { 0 }
     }
