@@ -3,10 +3,10 @@
 use std::{ops::Range, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, Budget, ConnId, Demand, Health, Level, Message, Part, Proof, Roll, Ticket, Traffic, Trouble,
+    Addr, Budget, ConnId, Demand, Directory, Health, Level, Message, Part, Proof, Roll, Source, Ticket,
+    Traffic, Trouble, Want,
 };
 
 #[derive(Clone, Debug)]
@@ -73,19 +73,6 @@ pub enum Event {
     Abandon,
 }
 
-/// Who is registered, most senior first. It may be stale, and nodes may disagree.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Directory {
-    /// The agents of our own domain.
-    pub members: Vec<Addr>,
-    /// The senior agent of each domain.
-    pub seats: Vec<Addr>,
-    /// Takes the place of `seats` if we keep to our own domain. Others may still choose us to plan for them.
-    pub unsought_seats: Vec<Addr>,
-    /// The names of the sites that our domain lies in, outermost first.
-    pub site: Vec<String>,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct Inventory {
     pub manifest: Option<Arc<Manifest>>,
@@ -103,23 +90,6 @@ pub struct Inventory {
     pub first: Option<ChunkSet>,
     /// Wall-clock milliseconds, which order chains by arrival. Skew only changes that order.
     pub wall_ms: u64,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Want {
-    #[default]
-    Nothing,
-    Manifest,
-    Chunks,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Source {
-    Peer(Addr),
-    #[default]
-    Storage,
-    /// Storage, through an idle agent's link to it.
-    Lender(Addr),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -246,12 +216,4 @@ pub enum Note {
         level: Level,
         proof: Proof,
     },
-}
-
-impl Source {
-    /// How many of the latest fetches of a manifest go on, once this one has begun. A lender that is slow to read is as silent
-    /// as one that cannot. So the next is asked after a turn of 2 s, and each still has its 10 s to answer.
-    pub fn manifest_fetches(self) -> usize {
-        if let Self::Lender(_) = self { 5 } else { 1 }
-    }
 }

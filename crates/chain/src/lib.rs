@@ -7,6 +7,7 @@
 //! An agent also has one [`Index`], which tells its nodes who else has anything to do with their versions, and shares storage among them.
 
 pub mod council;
+mod directory;
 mod event;
 mod health;
 mod index;
@@ -17,24 +18,25 @@ mod node;
 mod part;
 mod plan;
 mod proof;
+mod source;
 mod status;
 mod talk;
 mod timing;
 mod transfer;
 
 pub use chainload_schedule::{Budget, Demand};
-pub use event::{
-    Action, Config, Directory, Event, Failure, Inventory, Note, Outcome, Reason, Request, Source, Want,
-};
-pub use health::{Health, Meter, PeakRates, Traffic};
+pub use directory::{Directory, Level};
+pub use event::{Action, Config, Event, Failure, Inventory, Note, Outcome, Reason, Request};
+pub use health::{Health, Meter, PeakRates, Sample, Traffic, Trouble};
 pub use index::Index;
 pub use mates::Mates;
 pub use node::Node;
 pub use part::Part;
 pub use proof::{Cause, Proof};
+pub use source::{Source, Want};
 pub use status::{Status, UpstreamStatus};
-pub use talk::{Command, ConnId, FollowerState, Level, Message, Report, Roll, Sample, Standing, Ticket};
-pub use transfer::{Trouble, WINDOW_SLACK};
+pub use talk::{Command, ConnId, FollowerState, Message, Report, Roll, Standing, Ticket};
+pub use transfer::WINDOW_SLACK;
 
 /// Where an agent listens, which is also its identity in a plan.
 pub type Addr = std::net::SocketAddr;

@@ -9,7 +9,6 @@ use crate::{
     Time, Traffic,
     health::Queue,
     member::Member,
-    ms,
     plan::{DomainPlanner, FleetPlanner, Roster},
     talk::{Follower, Lines, Proxy, Role, Standing},
     timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
@@ -52,18 +51,18 @@ struct Due {
 }
 
 impl Node {
-    /// How many lenders are told our name for a version at once. Some may have begun to load it since they lent.
-    pub const NAME_CALLS: usize = 4;
-    /// Only timers wait for a tick; chunks move on events.
-    pub const TICK: Time = ms(50);
     /// See [`Outcome::Failed`](crate::Outcome::Failed).
     pub const STALL: Time = timing::STALL;
     /// The longest that a planner may take to answer a call.
     pub const BUSY: Time = timing::BUSY;
     /// Less silence than this is no reason to read a chunk again.
     pub const PROOF: Time = timing::PROOF;
+    /// How many lenders are told our name for a version at once. Some may have begun to load it since they lent.
+    pub const NAME_CALLS: usize = crate::plan::NAME_CALLS;
+    /// Only timers wait for a tick; chunks move on events.
+    pub const TICK: Time = timing::TICK;
     /// An agent that has read nothing for us in this long cannot help. A hopeless load still fails within a minute.
-    pub const INQUIRY: Time = ms(30_000);
+    pub const INQUIRY: Time = timing::INQUIRY;
 
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);

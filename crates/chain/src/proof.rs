@@ -5,6 +5,8 @@
 //! account of a domain (`plan/grants/account.rs`) demands one for each chunk that it has counted. Only the backstop of
 //! promise 4 reads without.
 
+mod witnesses;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -35,13 +37,6 @@ pub fn is_long_overdue(waited: Time, usual: Time) -> bool {
 
 mod sealed {
     pub trait Witness {}
-
-    impl Witness for crate::talk::Hearing {}
-    impl Witness for crate::health::Stops {}
-    impl Witness for crate::transfer::Fetches {}
-    impl Witness for crate::plan::Verdict {}
-    impl Witness for crate::plan::Census {}
-    impl Witness for crate::plan::Lapse {}
 }
 
 impl Proof {

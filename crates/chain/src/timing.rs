@@ -34,3 +34,7 @@ pub const RETRY: Time = ms(100);
 pub const FAR: Time = ms(180);
 /// A round trip that has grown by this much has met a queue. Jitter adds less to a short path.
 pub const QUEUE: Time = ms(100);
+/// An agent that has read nothing for us in this long cannot help. A hopeless load still fails within a minute.
+pub const INQUIRY: Time = ms(30_000);
+/// Only timers wait for a tick; chunks move on events.
+pub const TICK: Time = ms(50);

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use crate::{
-    Node, Time, ms,
-    timing::{FARTHEST, IDLE_BEAT},
+    Time, ms,
+    timing::{FARTHEST, IDLE_BEAT, TICK},
 };
 
 /// Promise 5 judges a link by a second, and pieces of a chunk come in bursts.
-const SPAN: Time = IDLE_BEAT.saturating_add(Node::TICK.saturating_mul(5));
+const SPAN: Time = IDLE_BEAT.saturating_add(TICK.saturating_mul(5));
 /// A full link at 1 Mbit/s passes a sender's bunch of packets in 300 ms. A sender that waits for a round trip leaves longer gaps.
 const PAUSE: Time = ms(375);
 
@@ -26,10 +26,10 @@ impl Inflow {
     pub fn note(&mut self, total: u64, now: Time) {
         if self.totals.back().is_none_or(|&(_, before)| before < total) {
             self.came = now;
-        } else if self.came + PAUSE <= now + Node::TICK {
+        } else if self.came + PAUSE <= now + TICK {
             self.paused = Some(now);
         }
-        if self.totals.back().is_none_or(|&(at, _)| at + Node::TICK / 2 <= now) {
+        if self.totals.back().is_none_or(|&(at, _)| at + TICK / 2 <= now) {
             self.totals.push_back((now, total));
         }
         while self.totals.get(1).is_some_and(|&(at, _)| at + SPAN <= now) {

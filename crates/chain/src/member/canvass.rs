@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use chainload_model::ChunkId;
 
 use crate::{
-    Action, Addr, Node, Outcome, Source, Time, lot, ms,
+    Action, Addr, Outcome, Source, Time, lot, ms,
     talk::Lines,
-    timing::{ANSWER, IDLE_BEAT, STALL},
+    timing::{ANSWER, IDLE_BEAT, INQUIRY, STALL},
 };
 
 /// Each step asks this many times as many as have been asked. One that can help thus costs storage few reads,
@@ -63,7 +63,7 @@ impl Canvass {
     /// For when a reader comes or leaves. Old suppliers are forgotten, or one that has gone for good would be waited for each time.
     pub fn handle_new_part(&mut self, now: Time) {
         let mut suppliers = std::mem::take(&mut self.suppliers);
-        suppliers.retain(|_| now < self.supplied + Node::INQUIRY);
+        suppliers.retain(|_| now < self.supplied + INQUIRY);
         *self = Self { suppliers, supplied: self.supplied, ..Self::new(now) };
     }
 
@@ -156,7 +156,7 @@ impl Canvass {
         let (now, me) = (lines.now, lines.me);
         let round =
             self.round.get_or_insert_with(|| Round { chunk: self.unread.or_else(chunk), ..Round::default() });
-        round.awaited.retain(|_, since| now < *since + Node::INQUIRY);
+        round.awaited.retain(|_, since| now < *since + INQUIRY);
         if round.awaited.values().all(|&since| since + ANSWER < now) {
             // Mates come first. Each node begins with another, or all would borrow from the same one.
             let lists = known.into_iter().chain([&self.suppliers[..]]).enumerate();

@@ -20,10 +20,10 @@ use self::{
     self_test::SelfTest,
 };
 use crate::{
-    Action, Addr, Budget, Directory, Failure, Inventory, Note, Outcome, Part, Proof, Source, Status, Time,
-    Traffic, Want,
+    Action, Addr, Budget, Directory, Failure, Inventory, Level, Note, Outcome, Part, Proof, Source, Status,
+    Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
-    talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan, Report},
+    talk::{Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, Report},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
     transfer::Uploader,
 };

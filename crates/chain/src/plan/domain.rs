@@ -11,9 +11,9 @@ use super::{
     topology::{border::Border, layout::Layout},
 };
 use crate::{
-    Addr, Directory, Part, Proof, Source, Time, Want,
+    Addr, Directory, Level, Part, Proof, Source, Time, Want,
     health::Crawl,
-    talk::{Command, ConnId, Exit, Follower, FollowerState, Level, Lines, Message, Role, Route},
+    talk::{Command, ConnId, Exit, Follower, FollowerState, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
 };
 

@@ -23,10 +23,10 @@ use super::{
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Node, Note, Part, Source, Time, Want,
+    Addr, Budget, Level, Note, Part, Source, Time, Want,
     health::Health,
     lot, ms,
-    talk::{Command, ConnId, Level, Lines, Message, Permit, Route, Way},
+    talk::{Command, ConnId, Lines, Message, Permit, Route, Way},
     timing::{BEAT, FAR, IDLE_BEAT, SUCCESSION},
 };
 
@@ -38,6 +38,9 @@ const MAX_STANDBYS: usize = 4;
 const TURN: Time = ms(20_000);
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
+
+/// How many lenders are told our name for a version at once. Some may have begun to load it since they lent.
+pub const NAME_CALLS: usize = 4;
 
 #[derive(Default)]
 pub struct FleetPlanner {
@@ -352,7 +355,7 @@ impl FleetPlanner {
         // The lenders may have stood down over one borrower's wrong name, so some of them hear everyone's.
         if matches!((&command, hope), (Command::Check(_), Hope::Nobody)) {
             // A manifest is borrowed from one at a time.
-            let most = if self.inquiry.chunk().is_some() { Node::NAME_CALLS } else { 1 };
+            let most = if self.inquiry.chunk().is_some() { NAME_CALLS } else { 1 };
             for lender in self.turns.recall(most) {
                 for domain in self.roster.present().filter(|entry| entry.state.blame.by_any) {
                     self.roster.command(domain.addr, Command::ManifestFrom(Source::Lender(lender)), lines);

@@ -9,6 +9,6 @@ mod summary;
 mod topology;
 
 pub use domain::DomainPlanner;
-pub use fleet::FleetPlanner;
+pub use fleet::{FleetPlanner, NAME_CALLS};
 pub use roster::{Census, Lapse, Roster, Verdict};
 pub use topology::ring::MESH_WIDTH;

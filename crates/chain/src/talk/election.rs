@@ -12,9 +12,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ConnId, Level, Lines, Message, Role, Standing};
+use super::{ConnId, Lines, Message, Role, Standing};
 use crate::{
-    Addr, Proof, Time,
+    Addr, Level, Proof, Time,
     timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 

@@ -4,9 +4,9 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election};
+use super::{Command, ConnId, FollowerState, Lines, LinkStats, Message, Report, election::Election};
 use crate::{
-    Addr, Directory, Note, Part, Proof, Time,
+    Addr, Directory, Level, Note, Part, Proof, Time,
     timing::{IDLE_BEAT, PENALTY, PROOF},
 };
 

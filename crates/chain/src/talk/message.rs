@@ -12,15 +12,12 @@ use super::{
     annex::{Annex, whole_exits, whole_ways},
     bounds,
 };
-use crate::{Addr, Part, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
+use crate::{
+    Addr, Level, Part, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance,
+};
 
-/// Members follow a domain planner, and domain planners follow the fleet planner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Level {
-    #[default]
-    Domain,
-    Fleet,
-}
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);
 
 /// Whether a node is fit to plan.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -11,9 +11,9 @@ mod roll;
 
 pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
-pub use lines::{ConnId, Hearing, Lines, Role, Sample};
+pub use lines::{Hearing, Lines, Role};
 pub use message::{
-    Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
+    Blame, Command, ConnId, Exit, Feed, FollowerState, Lack, LinkStats, Message, Offer, Permit, Plan, Report,
     Route, Standing, Way,
 };
 pub use proxy::Proxy;

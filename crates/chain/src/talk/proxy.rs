@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Command, ConnId, Level, Lines, Message, Role};
-use crate::{Addr, timing::FAR};
+use super::{Command, ConnId, Lines, Message, Role};
+use crate::{Addr, Level, timing::FAR};
 
 /// A rift leaves out a few domains. If many more come, their planner is failing, and we are about to find that out too.
 const MAX_CONVERSATIONS: usize = 64;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Level, bounds};
-use crate::{Addr, Time};
+use super::bounds;
+use crate::{Addr, Level, Time};
 
 /// The start of a version's digest. Two that begin alike only cost a summons.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! When to take what a standby can spare, and saying so when that lasts.
 
-use super::upstream::{Trouble, Upstream};
-use crate::{Addr, Note, Time, Traffic, health::TRICKLE, talk::Lines, timing::ANSWER};
+use super::upstream::Upstream;
+use crate::{Addr, Note, Time, Traffic, Trouble, health::TRICKLE, talk::Lines, timing::ANSWER};
 
 /// We are short if the chain gives us less than this share of what a standby's link can do.
 const SHORT: f64 = 0.88;

@@ -8,15 +8,15 @@ use super::{
     overdue::{QUICKER, is_overdue},
     picker::Picker,
     unanswered::Unanswered,
-    upstream::{Trouble, Upstream},
+    upstream::Upstream,
     urgency::Urgency,
     window::{MAX_QUEUEING_CHUNKS, SLACK, Window},
 };
 use crate::{
-    Addr, Node, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
+    Addr, Outcome, Proof, Source, Time, Traffic, Trouble, UpstreamStatus,
     health::{Crawl, FALLEN, SLOW},
     talk::{ConnId, Exit, Feed, Lack, Lines, Message},
-    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
+    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, TICK},
 };
 
 /// An early reader's last so many small chunks are too few to be worth sparing anyone.
@@ -235,7 +235,7 @@ impl Downloader {
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
     pub fn backlog(&mut self, needs: &Needs, lines: &Lines) -> u64 {
         let (left, counted) = (needs.left(), &mut self.counted);
-        if left.abs_diff(counted.0) as usize + 1 < needs.stride() && lines.now < counted.1 + Node::TICK {
+        if left.abs_diff(counted.0) as usize + 1 < needs.stride() && lines.now < counted.1 + TICK {
             return counted.2;
         }
         let is_flowing = |up: &&Upstream| {

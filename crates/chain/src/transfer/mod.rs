@@ -20,6 +20,6 @@ pub use needs::Needs;
 pub use overdue::QUICKER;
 pub use spare::Allowance;
 pub use uploader::Uploader;
-pub use upstream::{Fetches, Trouble, Upstream};
+pub use upstream::{Fetches, Upstream};
 pub use urgency::FAR_BEHIND;
 pub use window::{Contest, SLACK as WINDOW_SLACK, Window};

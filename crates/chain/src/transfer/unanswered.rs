@@ -4,7 +4,11 @@
 use std::collections::BTreeMap;
 
 use super::upstream::Upstream;
-use crate::{Addr, Node, Time, talk::Lines, timing::PROOF};
+use crate::{
+    Addr, Time,
+    talk::Lines,
+    timing::{PROOF, TICK},
+};
 
 /// For how long we have called each, since it last answered or any peer gave us a chunk.
 #[derive(Default)]
@@ -16,7 +20,7 @@ impl Unanswered {
             if mate.is_answering() {
                 self.0.remove(&mate.feed.from);
             } else if !lines.is_choked {
-                *self.0.entry(mate.feed.from).or_default() += Node::TICK;
+                *self.0.entry(mate.feed.from).or_default() += TICK;
             }
         }
     }

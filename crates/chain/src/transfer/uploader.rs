@@ -10,10 +10,10 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Addr, Node, Time, Traffic,
+    Addr, Time, Traffic,
     health::Shortfall,
     talk::{ConnId, Feed, Lines, Message, Offer},
-    timing::{BEAT, DEAD, IDLE_BEAT},
+    timing::{BEAT, DEAD, IDLE_BEAT, TICK},
 };
 
 /// Once primaries use this share of our upload again, standbys must wait for a new shortfall.
@@ -132,7 +132,7 @@ impl Subscriber {
         let Some((at, told)) = self.told else { return true };
         // Only a ring's own links must hear of each chunk at once. Others are many, and hear of a few at a time.
         let gap = if is_flooding || self.feed.is_meshed || !self.feed.is_primary() {
-            Node::TICK / 10
+            TICK / 10
         } else {
             Time::ZERO
         };
@@ -187,10 +187,10 @@ mod tests {
         let (mut uploader, none) = (Uploader::default(), ChunkSet::default());
         let idle = Traffic { capacity: 1000.0, receiving: 1000.0, ..Traffic::default() };
         uploader.subscribe(ConnId(1), addr(1), Feed::in_ring(addr(9), 1), &none);
-        (0..20).for_each(|tick| uploader.watch(Some(BEAT), &idle, Node::TICK * tick));
+        (0..20).for_each(|tick| uploader.watch(Some(BEAT), &idle, TICK * tick));
         assert!(!uploader.subscribers[&ConnId(1)].allowance.is_zero());
         uploader.subscribe(ConnId(2), addr(2), Feed::in_ring(addr(9), 0), &none);
-        uploader.watch(Some(BEAT), &idle, Node::TICK * 20);
+        uploader.watch(Some(BEAT), &idle, TICK * 20);
         assert!(uploader.subscribers[&ConnId(1)].allowance.is_zero());
     }
 

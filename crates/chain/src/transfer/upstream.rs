@@ -11,10 +11,10 @@ use super::{
     window::{Contest, Window},
 };
 use crate::{
-    Action, Cause, Node, Outcome, Proof, Source, Time, Traffic,
+    Action, Cause, Outcome, Proof, Source, Time, Traffic, Trouble,
     health::{Backoff, FALLEN, SLOW},
     talk::{ConnId, Exit, Feed, Lines, Message, Offer, Role},
-    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
+    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY, TICK},
 };
 
 /// Offers that a slow link takes 100 s to get to. A plan may name a thousand upstreams.
@@ -23,28 +23,6 @@ const MAX_BATCHES_BYTES: usize = 256 << 10;
 const BATCH_BYTES: usize = 128;
 /// Chunks that have failed keep their order up to this many.
 const MAX_RETRIES: usize = 64;
-
-/// Why an upstream is not giving us all that we need.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Trouble {
-    Slow,
-    Silent,
-    Unreachable,
-    Stalled,
-    Corrupt,
-}
-
-impl Trouble {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Slow => "slow",
-            Self::Silent => "silent",
-            Self::Unreachable => "unreachable",
-            Self::Stalled => "stalled",
-            Self::Corrupt => "corrupt",
-        }
-    }
-}
 
 /// The witness to how our fetches from a peer have gone.
 pub struct Fetches(());
@@ -167,7 +145,7 @@ impl Upstream {
         self.ready.add_all(&chunks);
         self.ready.prepare_for_churn();
         match self.batches.back_mut() {
-            Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
+            Some((at, batch)) if now < *at + TICK => batch.add_all(&chunks),
             _ => {
                 self.bound_batches();
                 self.batches.push_back((now, chunks.clone()));
@@ -343,7 +321,7 @@ impl Upstream {
         // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
         if let Some(limit) = self.allowance.limit {
             let cost = Time::try_from_secs_f64(f64::from(len) / limit as f64).unwrap_or(Time::MAX).min(DEAD);
-            self.paid_until = self.paid_until.max(lines.now.saturating_sub(Node::TICK.max(cost))) + cost;
+            self.paid_until = self.paid_until.max(lines.now.saturating_sub(TICK.max(cost))) + cost;
         }
     }
 
@@ -535,7 +513,7 @@ mod tests {
         let mut upstream = Upstream::new(Feed::in_ring(([10, 0, 0, 1], 1).into(), 0));
         for tick in 0..100 {
             let offer = Offer { chunks: chunks.clone(), left: None, allowance: Allowance::ALL };
-            upstream.handle_message(Message::Offer(offer), &needs, Node::TICK * tick);
+            upstream.handle_message(Message::Offer(offer), &needs, TICK * tick);
             assert!(upstream.batches().count() < 20, "offers");
         }
         for wanted in [Needs::of_chunks(1), needs].iter().cycle().take(100) {

@@ -15,9 +15,9 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use super::needs::Needs;
 use crate::{
-    Node, Time, Traffic,
+    Time, Traffic,
     talk::{ConnId, Lack},
-    timing::{IDLE_BEAT, STALL},
+    timing::{IDLE_BEAT, STALL, TICK},
 };
 
 /// Bounds a message. The least urgent are merged into one.
@@ -58,7 +58,7 @@ impl Urgency {
     /// Due every tick in which our predecessor is behind us.
     pub fn handle_held_up(&mut self, needs: &Needs, traffic: &Traffic) {
         let unused = traffic.peaks.link as f64 * BUSY - traffic.receiving;
-        self.conceded += needs.chunks_in(Node::TICK, unused.max(0.0));
+        self.conceded += needs.chunks_in(TICK, unused.max(0.0));
     }
 
     pub fn refresh(&mut self, needs: &Needs, now: Time) {

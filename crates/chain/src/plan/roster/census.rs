@@ -6,11 +6,11 @@ use chainload_model::ChunkSet;
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Cause, Proof, Time,
+    Cause, Level, Proof, Time,
     health::Health,
     ms,
     plan::grants::account::Proofs,
-    talk::{Command, Level, Lines, Message},
+    talk::{Command, Lines, Message},
 };
 
 /// The registry takes well under this to announce an agent. One that started just before a chunk was dropped may hold it.

@@ -22,11 +22,11 @@ use self::{
     roll_call::RollCall,
 };
 use crate::{
-    Addr, Note, Part, Proof, Source, Time, Want,
+    Addr, Level, Note, Part, Proof, Source, Time, Want,
     health::{Grade, Health, SLOW},
     lot,
     plan::grants::table::GrantTable,
-    talk::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, Role},
+    talk::{Command, ConnId, FollowerState, Lines, LinkStats, Message, Report, Role},
 };
 
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a

@@ -13,9 +13,9 @@ use std::{
 };
 
 use crate::{
-    Addr, Cause, Node, Note, Proof, Roll, Ticket, Time,
-    talk::{Answer, ConnId, Level, Lines, Message, Reply, Role},
-    timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY},
+    Addr, Cause, Level, Note, Proof, Roll, Ticket, Time,
+    talk::{Answer, ConnId, Lines, Message, Reply, Role},
+    timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY, TICK},
 };
 
 /// Of the absent, for a failure that explains why another keeps away. Thousands may do that at once.
@@ -327,7 +327,7 @@ impl RollCall {
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
         let (for_silent, for_present, for_refusing) = match self.level {
             Level::Domain => (IDLE_BEAT, PROOF, Time::ZERO),
-            Level::Fleet => (ANSWER / 2 + Node::TICK, DEAD, RETRY),
+            Level::Fleet => (ANSWER / 2 + TICK, DEAD, RETRY),
         };
         let waited = lines.waited_for_answer(began);
         // We may have no line of our own that shows how far it is.

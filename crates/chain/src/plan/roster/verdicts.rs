@@ -6,9 +6,9 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Addr, Cause, Note, Part, Proof, Time, Want,
+    Addr, Cause, Level, Note, Part, Proof, Time, Want,
     health::{Health, OutlierDetector, SLOW},
-    talk::{Level, Lines, LinkStats},
+    talk::{Lines, LinkStats},
     timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, SUCCESSION},
 };
 

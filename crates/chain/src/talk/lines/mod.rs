@@ -7,16 +7,12 @@ mod queues;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub use self::queues::Sample;
-use super::{Level, Message, Standing, Ticket};
+use super::{ConnId, Message, Standing, Ticket};
 use crate::{
-    Action, Addr, Cause, Event, Node, Note, Proof, Request, Time,
+    Action, Addr, Cause, Event, Level, Note, Proof, Request, Sample, Time,
     health::{BUFFER_BYTES, FALLEN, Liveness},
-    timing::{BEAT, BUSY, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
+    timing::{BEAT, BUSY, FARTHEST, IDLE_BEAT, PENALTY, PROOF, TICK},
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnId(pub u64);
 
 /// Which part of the node a connection belongs to.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -139,7 +135,7 @@ impl Lines {
         self.outer_now += step;
         self.now += step.min(BEAT);
         let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
-        self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
+        self.lag = faded.max(step.saturating_sub(TICK).min(BEAT * 2));
         step
     }
 
@@ -317,7 +313,7 @@ impl Lines {
 
     /// Whether we have lately been short of CPU.
     pub fn is_lagging(&self) -> bool {
-        self.lag > Node::TICK
+        self.lag > TICK
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {
@@ -527,7 +523,7 @@ mod tests {
         let (mut meter, mut nodes) = (crate::Meter::default(), [0; 2].map(|_| Lines::new(me, Time::ZERO)));
         let ids = nodes.each_mut().map(|lines| summon(lines, 2));
         let is_silent_at = |tick: &u32| {
-            let now = Node::TICK * *tick;
+            let now = TICK * *tick;
             if now <= PENALTY {
                 nodes[0].handle_message(ids[0], &Message::Pong);
             }
@@ -539,7 +535,7 @@ mod tests {
             }
             nodes[1].failure(peer, Time::ZERO, Time::ZERO).is_some()
         };
-        let silent_at = Node::TICK * (1..1000).find(is_silent_at).unwrap();
+        let silent_at = TICK * (1..1000).find(is_silent_at).unwrap();
         assert!(silent_at.abs_diff(PENALTY + PROOF) <= BEAT * 2, "{silent_at:?}");
     }
 
@@ -549,10 +545,10 @@ mod tests {
         let id = summon(&mut lines, 2);
         lines.handle_message(id, &Message::Heartbeat { every_ms: 6000 });
         let hung_up = (1..400).find(|&ticks| {
-            lines.advance(Node::TICK * ticks);
+            lines.advance(TICK * ticks);
             lines.tick();
             !lines.inbox.is_empty()
         });
-        assert_eq!(hung_up.map(|ticks| (Node::TICK * ticks).as_secs()), Some(10));
+        assert_eq!(hung_up.map(|ticks| (TICK * ticks).as_secs()), Some(10));
     }
 }

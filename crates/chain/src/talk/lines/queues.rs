@@ -4,25 +4,13 @@ use std::collections::BTreeSet;
 
 use super::{Conn, ConnId, Lines, Role};
 use crate::{
-    Addr, Time, Traffic,
+    Addr, Sample, Time, Traffic,
     health::{Liveness, Queue},
     timing::{BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 /// More would tell little more about our own link, and every node goes through them.
 const MAX_SHARED: usize = 16;
-
-/// What one line shows. A node has lines only to those who share its version, so it also goes by the index's.
-#[derive(Clone, Copy, Debug)]
-pub struct Sample {
-    peer: Option<Addr>,
-    is_near: bool,
-    was_pinged: bool,
-    delay: Time,
-    queue: Queue,
-    silence: Time,
-    pub(super) round_trip: Option<Time>,
-}
 
 impl Lines {
     /// Of the lines that have reached their peers. One from a caller, who has no name, can only show that we are far away.
