@@ -19,7 +19,7 @@ use std::{
 };
 
 use chainload_paths::gate::{BYPASSED, GATED, UNUSED, thread_name};
-use fuser::{Config, InitFlags, RequestId, Session, SessionACL};
+use fuser::{Config, Errno, InitFlags, RequestId, Session, SessionACL};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -182,10 +182,7 @@ impl Server {
                 process::exit(0);
             }
             self.update_binds(|&file| named.contains(&ANY_FILE) || named.contains(&(file as u32)));
-            self.waiting.review(|open| match self.binds() {
-                true => self.binds.answer(&self.gate, open),
-                false => self.backings.answer(&self.gate, open),
-            });
+            self.waiting.review(|open| self.answer(open));
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
                 self.review_need();
             }
@@ -198,6 +195,20 @@ impl Server {
         }
         copy.point.remove();
         process::exit(0);
+    }
+
+    /// Gives the call back if it must go on waiting.
+    fn answer(&self, open: Open) -> Option<Open> {
+        let open = match self.binds() {
+            true => self.binds.answer(&self.gate, open),
+            false => self.backings.answer(&self.gate, open),
+        }?;
+        if self.gate.copy.has_bell() {
+            return Some(open);
+        }
+        // The gate has ended, so nobody leases or loads the copy. The kernel looks the path up again, and now goes past us.
+        open.reply.error(Errno::ESTALE);
+        None
     }
 
     fn update_binds(&self, is_due: impl Fn(&usize) -> bool) {

@@ -312,6 +312,22 @@ fn a_gate_with_no_agent_goes_with_its_last_reader_or_with_its_tier() -> Result<(
     Ok(())
 }
 
+/// As an engine is that has released its lease.
+#[test]
+fn a_waiter_with_no_lease_gets_an_error_once_the_load_has_been_given_up() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
+        let waiter = outsider.begin(&format!("cat {}/late.bin 2>/dev/null", shell.ask("echo $M")?))?;
+        shell.say("exit 3").and_then(|()| shell.end())?;
+        let code = outsider.ask(&format!("wait {waiter}; echo $?"));
+        assert_eq!(code.inspect_err(|_| _ = signal(waiter, Signal::KILL))?, "1", "{kind}");
+        end(&gate)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_spread_version_that_is_pinned_keeps_its_path_with_no_lease_and_no_agent() -> Result<()> {
     let Some(mut rig) = Rig::new(&SPREAD)? else { return Ok(()) };
