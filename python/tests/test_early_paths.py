@@ -271,6 +271,13 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
     assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
 
 
+def test_a_watcher_that_has_a_dead_gates_folder_open_does_not_stop_itself(tmp_path: Path) -> None:
+    (folder := tmp_path / "gates" / os.urandom(16).hex()).mkdir(parents=True)
+    call = f"end_all_inside({folder.name!r}, {{os.makedev(4095, 0)}})"
+    code = f"import os; from chainload._early.device import end_all_inside; os.chdir({str(folder)!r}); {call}"
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=60)
+
+
 OUTSIDERS = {
     "a shell": ["sh", "-c", 'cd "$0"; echo; while ls >/dev/null; do :; done; echo absent'],
     "a container": [

@@ -96,7 +96,8 @@ def end_all_inside(copy: str, devices: set[int]) -> None:
     )
     # All are stopped first, so that none can act on another's death.
     while devices and count < (count := len(stopped)):
-        for process in Path("/proc").glob("[0-9]*"):
+        # One of our own threads may be waiting in there, and nobody else would let go of the device.
+        for process in set(Path("/proc").glob("[0-9]*")) - {Path("/proc/self").resolve()}:
             with suppress(OSError):
                 links = [process / "cwd", *(process / "fd").iterdir()]
                 if any(map(leads_there, links)) or (binds_count and was_given(process)):
