@@ -8,6 +8,7 @@ use chainload_sim::{Bucket, Fault, Fleet, Model, Scenario, Step, Time, Who, run}
 use rayon::prelude::*;
 
 const SEEDS: u64 = 3;
+const DEEP: usize = 160;
 
 /// Each model has its MB, and so many servers. Those are drawn at random, and ask within `spread` seconds.
 fn restart(racks: &[usize], models: &[(f64, usize)], spread: f64, seed: u64) -> Scenario {
@@ -32,8 +33,10 @@ fn restart(racks: &[usize], models: &[(f64, usize)], spread: f64, seed: u64) -> 
 fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     let mut rng = fastrand::Rng::with_seed(seed);
     let strike = |who, fault, seconds: Option<u64>| Step::Strike(who, fault, seconds.map(Time::from_secs));
+    // Only the largest fleet has both many racks and full ones. It takes half an hour.
     let target = |racks: usize, spread| {
-        let sizes = Vec::from_iter((0..racks).map(|rack| 4 + (rack * 7 + rack / 5) % 5));
+        let (least, kinds) = if racks == DEEP { (2, 2) } else { (4, 5) };
+        let sizes = Vec::from_iter((0..racks).map(|rack| least + (rack * 7 + rack / 5) % kinds));
         let hosts: usize = sizes.iter().sum();
         let models = [(32.0, hosts * 7 / 10), (10.0, 4), (4.0, hosts * 3 / 10 - 4)];
         Scenario { ingest: Some(20e6), ..restart(&sizes, &models, spread, seed) }
@@ -89,6 +92,9 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
         ("region", restart(&[8; 30], &region, 0.1, seed)),
         ("true rates", true_rates(None)),
         ("true rates, bucket", true_rates(Some(Bucket { late_share: 0.0, ..Bucket::USUAL }))),
+        ("deep target", target(DEEP, 0.1)),
+        ("deep target, over 40 s", target(DEEP, 40.0)),
+        ("deep target, faults", faults(DEEP)),
         ("large target", target(333, 0.1)),
         ("large target, over 40 s", target(333, 40.0)),
         ("large target, faults", faults(333)),

@@ -6,6 +6,8 @@
 //! That leaves no slack, which suits equal links. Where many are slow, each node takes from several before it at
 //! once, and TCP finds the shares. Such a mesh costs equal links about a tenth, so it is used only where needed.
 
+use std::collections::BTreeMap;
+
 use crate::{
     Addr, Part,
     health::Health,
@@ -26,6 +28,8 @@ const MESH_FROM: u64 = 5;
 /// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
 /// it for a moment, and in strict order that would be the first place every time.
 const SHUFFLE_MS: u64 = 8000;
+/// A ring of domains gets shortcuts from this length on: see journal/two-thousand.md.
+pub const LONG: usize = 48;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Upstreams {
@@ -138,6 +142,22 @@ impl<'a> Ring<'a> {
             }
         }
         all
+    }
+
+    /// A second primary for each loader of a long ring, along which every delay would add to the next.
+    ///
+    /// It is the one before in another ring, in an order drawn by lot. So nobody feeds more than one shortcut, an arrival
+    /// changes only two of them, and any place is about a dozen hops from any other.
+    pub fn shortcuts(&self) -> BTreeMap<Addr, Addr> {
+        if self.places.len() < LONG || *self.slice != Part::WHOLE {
+            return BTreeMap::new();
+        }
+        let mut order = Vec::from_iter(self.places.iter().filter(|entry| entry.keeps_pace()));
+        order.sort_by_cached_key(|entry| lot(entry.addr, 1));
+        let links = order.iter().zip(order.iter().cycle().skip(1));
+        let useful =
+            links.filter(|(from, to)| from.addr != to.addr && to.loads(self.slice) && from.reaches(to));
+        useful.map(|(from, to)| (to.addr, from.addr)).collect()
     }
 
     /// Moves those who cannot reach the planner's domain to the far side of the ring from it.

@@ -67,7 +67,9 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
             branches.into_iter().map(|branch| (branch.gateway.addr, branch)).collect();
 
         let ring = Ring::new(branches.values().map(|branch| branch.gateway), slice);
-        for (addr, Upstreams { primaries, standbys }) in ring.upstreams() {
+        let shortcuts = ring.shortcuts();
+        for (addr, Upstreams { mut primaries, standbys }) in ring.upstreams() {
+            primaries.extend(shortcuts.get(&addr));
             let branches = &branches;
             let exit = |rank: usize| move |addr: &Addr| branches[addr].exits.get(rank).copied();
             let standbys =
@@ -139,7 +141,7 @@ mod tests {
     use super::*;
     use crate::{
         Level, Message, Time, Want,
-        plan::roster::Roster,
+        plan::{roster::Roster, topology::ring::LONG},
         talk::{FollowerState, Lines, Role},
     };
 
@@ -205,6 +207,29 @@ mod tests {
                 assert_eq!(entries.count(), 1, "{site} in {paths:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_long_ring_is_crossed_in_a_few_hops_and_nobody_feeds_more_than_two() {
+        for count in [LONG, 300, 1000] {
+            let primaries = primaries(&vec![""; count]);
+            for first in (0..count).step_by(count / 12) {
+                let mut has_it = Vec::from_iter((0..count).map(|domain| domain == first));
+                for _ in 0..2 * count.ilog2() {
+                    let gets_it = |to: usize| has_it[to] || primaries[to].iter().any(|&from| has_it[from]);
+                    has_it = (0..count).map(gets_it).collect();
+                }
+                assert!(has_it.iter().all(|&it| it), "from {first} of {count}");
+                assert!(primaries.iter().filter(|from| from.contains(&first)).count() <= 2);
+            }
+        }
+        assert!(primaries(&[""; LONG - 1]).iter().all(|from| from.len() == 1));
+    }
+
+    #[test]
+    fn an_arrival_in_a_long_ring_changes_only_its_two_successors() {
+        let (before, after) = (primaries(&[""; 100]), primaries(&[""; 101]));
+        assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() <= 2);
     }
 
     #[test]
