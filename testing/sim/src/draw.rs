@@ -19,6 +19,14 @@ pub fn draw_wide(seed: u64) -> Scenario {
     populate(rng, seed, fleet)
 }
 
+/// Enough racks for their ring to get shortcuts, and to lose them again when some fail.
+pub fn draw_long(seed: u64) -> Scenario {
+    let rng = &mut Rng::with_seed(seed);
+    let racks = (0..rng.usize(48..=64)).map(|_| pick(rng, [1, 1, 2])).collect();
+    let fleet = Fleet { racks, ..fleet(rng) };
+    populate(rng, seed, fleet)
+}
+
 pub fn populate(rng: &mut Rng, seed: u64, fleet: Fleet) -> Scenario {
     let models = (0..pick(rng, [1, 1, 1, 1, 2, 3])).map(|_| model(rng, &fleet)).collect();
     let mut scenario = Scenario { seed, models, ..Scenario::empty(fleet) };

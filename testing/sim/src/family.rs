@@ -15,7 +15,7 @@ use crate::{
     crowded::draw_crowded,
     delayed::draw_delayed,
     draw,
-    draw::draw_wide,
+    draw::{draw_long, draw_wide},
     lopsided::draw_lopsided,
     parts::draw_parts,
     region::draw_region,
@@ -57,10 +57,12 @@ pub enum Family {
     Bucket,
     /// Most of the above, with loads of parts that overlap, widen and narrow.
     Parts,
+    /// Roomy, with a ring of racks so long that it has shortcuts.
+    Long,
 }
 
 impl Family {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Roomy,
         Self::Crowded,
         Self::Wide,
@@ -76,6 +78,7 @@ impl Family {
         Self::Region,
         Self::Bucket,
         Self::Parts,
+        Self::Long,
     ];
 
     pub fn draw(self, seed: u64) -> Scenario {
@@ -95,6 +98,7 @@ impl Family {
             Self::Region => draw_region(seed),
             Self::Bucket => draw_bucket(seed),
             Self::Parts => draw_parts(seed),
+            Self::Long => draw_long(seed),
         }
     }
 

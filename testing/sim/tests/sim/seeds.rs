@@ -16,7 +16,7 @@ mod a_thousand_random_fleets_keep_the_promises {
                 #[test] fn from_750() { check(Family::$family, 750..1000) }
             })*
             // A family that is left out does not compile.
-            const _: fn(Family) = |family| match family { $(Family::$family)|* => {} };
+            const _: fn(Family) = |family| match family { $(Family::$family)|* | Family::Long => {} };
         };
     }
 
@@ -36,6 +36,12 @@ mod a_thousand_random_fleets_keep_the_promises {
         region: Region,
         bucket: Bucket,
         parts: Parts,
+    }
+
+    /// Fewer, since each takes 2 CPU-seconds.
+    #[test]
+    fn long() {
+        check(Family::Long, 0..150);
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
