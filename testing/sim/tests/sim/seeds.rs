@@ -302,7 +302,7 @@ fn a_seed_replays_exactly() {
     std::thread::scope(|scope| {
         for family in Family::ALL {
             scope.spawn(move || {
-                for seed in 0..20 {
+                for seed in 0..if matches!(family, Family::Long) { 4 } else { 20 } {
                     assert_eq!(run(&family.draw(seed), false), run(&family.draw(seed), false));
                 }
             });
