@@ -27,3 +27,42 @@ The machines are virtual, share their hosts, and are joined by tunnels that take
 **The bottleneck is the length of the ring of racks.** Storage had sent the last of the large model after 22 to 24 s in every run. It then needed 5 s to go round with no fault, and 16 s with faults or arrivals.
 Delays in a ring add up: each of 12 thin uplinks, 20 slow servers and 20 frozen ones is gone around by itself, and holds up all who come after it meanwhile. Fewer racks cure it, even on the crowded machines.
 Sites shorten the path, but put all of a site's imports through one rack.
+
+## Shortcuts
+
+**Decision.** From 200 domains on, each imports from a second one as well: the one before it in another ring, whose order is drawn by lot. It takes each chunk from whichever offers it first.
+Two such rings put every place a dozen hops from any other, and nobody feeds more than two. Only the coordinator's layout changes, since a domain could already have several primaries.
+
+These are simulated with 400 servers in 160 racks: the slowest and the median wait, as means of three seeds. With faults, the slowest probably sit behind a thin uplink, but are not counted as struck.
+
+| `storage deep`, s | together | over 40 s | faults |
+| --- | --- | --- | --- |
+| one ring | 23.7, 22.0 | 27.5, 13.4 | 35.0, 34.3 |
+| **shortcuts** | 23.7, 20.9 | 23.4, 13.5 | 32.2, 20.9 |
+| only among a sixth of the racks | 24.5, 21.8 | 25.9, 13.4 | 32.2, 23.9 |
+| two shortcuts each | | | 32.5, 21.0 |
+
+With 2,000 real agents on 56 machines, they alone took 30.1, 40.7 and 38.9 s to 30.9, 28.3 and 34.4, one run each. The median with faults fell from 37.7 s to 27.9.
+The five racks that then took over 31.0 s were all on one machine. The two runs had different machines.
+
+**What they cost.** Where links and not storage are the limit, a small rack has no upload for a second successor. The first build began at 48 domains, and this is why it does not.
+
+| simulated, slowest wait over the floor | one ring | shortcuts |
+| --- | --: | --: |
+| 400 servers over 150 racks, three seeds | 1.16 | **1.33** |
+| the same with faults | 1.42 | 1.34 |
+| the same over 18 s | 1.56 | 1.43 |
+| 224 racks of one, and a model of 400 chunks, one seed | 1.30 | 1.11 |
+| 224 racks of one to three, the same | 1.65 | 1.30 |
+
+So the threshold lies between two cases that we measured, and is no more exact than that. A long ring with full links and many chunks may lose by it.
+Versions that are loaded in parts get no shortcuts.
+
+| rejected on paper | why |
+| --- | --- |
+| Use a shortcut only while our own link has room | Whoever is slowed by another's shortcut would then use its own, as bypasses once did. |
+| Make it a standby | A standby gets only what a slow successor leaves unused, and in a stalled ring nobody is slow. |
+| Sites that the coordinator makes up | Real sites gained only half as much, above. |
+
+**Wrong guess:** that storage idles from 3 to 6 s. Its log dates a request by the last write to the socket, and the burst before had filled those. Storage is full from 2.4 s on.
+Those 2.4 s are elections and the large manifest, which is not scaled down, and alone takes 0.7 s to read.

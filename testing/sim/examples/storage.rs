@@ -8,7 +8,7 @@ use chainload_sim::{Bucket, Fault, Fleet, Model, Scenario, Step, Time, Who, run}
 use rayon::prelude::*;
 
 const SEEDS: u64 = 3;
-const DEEP: usize = 160;
+const DEEP: usize = 240;
 
 /// Each model has its MB, and so many servers. Those are drawn at random, and ask within `spread` seconds.
 fn restart(racks: &[usize], models: &[(f64, usize)], spread: f64, seed: u64) -> Scenario {

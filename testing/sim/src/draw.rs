@@ -22,7 +22,7 @@ pub fn draw_wide(seed: u64) -> Scenario {
 /// Enough racks for their ring to get shortcuts, and to lose them again when some fail.
 pub fn draw_long(seed: u64) -> Scenario {
     let rng = &mut Rng::with_seed(seed);
-    let racks = (0..rng.usize(48..=64)).map(|_| pick(rng, [1, 1, 2])).collect();
+    let racks = (0..rng.usize(200..=230)).map(|_| pick(rng, [1, 1, 1, 2])).collect();
     let fleet = Fleet { racks, ..fleet(rng) };
     populate(rng, seed, fleet)
 }

@@ -38,10 +38,10 @@ mod a_thousand_random_fleets_keep_the_promises {
         parts: Parts,
     }
 
-    /// Fewer, since each takes 2 CPU-seconds.
+    /// Fewer, since each takes 10 CPU-seconds.
     #[test]
     fn long() {
-        check(Family::Long, 0..150);
+        check(Family::Long, 0..40);
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
@@ -302,7 +302,7 @@ fn a_seed_replays_exactly() {
     std::thread::scope(|scope| {
         for family in Family::ALL {
             scope.spawn(move || {
-                for seed in 0..if matches!(family, Family::Long) { 4 } else { 20 } {
+                for seed in 0..if matches!(family, Family::Long) { 1 } else { 20 } {
                     assert_eq!(run(&family.draw(seed), false), run(&family.draw(seed), false));
                 }
             });

@@ -28,8 +28,9 @@ const MESH_FROM: u64 = 5;
 /// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
 /// it for a moment, and in strict order that would be the first place every time.
 const SHUFFLE_MS: u64 = 8000;
-/// A ring of domains gets shortcuts from this length on: see journal/two-thousand.md.
-pub const LONG: usize = 48;
+/// A ring of domains gets shortcuts from this length on. They cost full links a seventh, which at 150 is more than they
+/// gain: see journal/two-thousand.md.
+pub const LONG: usize = 200;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Upstreams {

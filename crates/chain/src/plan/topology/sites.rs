@@ -228,7 +228,7 @@ mod tests {
 
     #[test]
     fn an_arrival_in_a_long_ring_changes_only_its_two_successors() {
-        let (before, after) = (primaries(&[""; 100]), primaries(&[""; 101]));
+        let (before, after) = (primaries(&[""; 300]), primaries(&[""; 301]));
         assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() <= 2);
     }
 
