@@ -10,7 +10,9 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import Agent, Cluster, make_mutable, wait_until
+from conftest import Agent, Cluster, known_bug, make_mutable, wait_until
+
+import chainload
 
 BYTES = 3_000_000
 # Says where its model is. It is ready once it has read a line, and then does as each further line says.
@@ -94,6 +96,28 @@ def test_a_version_that_needs_a_gate_is_not_followed(cluster: Cluster) -> None:
     follower.tag(cluster.publish("m", {f"{it}.bin": os.urandom(1_500_000) for it in "abcdefgh"}))
     assert "lies in two memory tiers" in next(it for it in follower.run.stderr if "warning" in it)
     assert not follower.calls()
+
+
+@pytest.mark.usefixtures("gates")
+@pytest.mark.parametrize("is_evicted", [True, False])
+def test_a_spread_version_is_followed_once_one_tier_has_room(cluster: Cluster, is_evicted: bool) -> None:
+    follower = Follower(cluster, ram_size="7MB", accel_size="7MB", accel_dir=cluster.dir / "accel")
+    agent, other = follower.agent, cluster.publish("other", {"weights": os.urandom(5_000_000)})
+    second = cluster.publish("m", {"weights": os.urandom(BYTES), "more": os.urandom(1_500_000)})
+    with chainload.open(other, socket=agent.socket):
+        follower.tag(second)
+        assert "lies in two memory tiers" in next(it for it in follower.run.stderr if "warning" in it)
+    wait_until(lambda: agent.command("evict", other).returncode == 0)
+    if is_evicted:
+        wait_until(lambda: follower.calls() or agent.command("evict", second).returncode == 0)
+        return wait_until(lambda: follower.calls() == [second])
+    # Six more tries take 6 s, so the last of them begins after the room was made.
+    said = (it for it in follower.run.stderr if "warning" in it or "has taken" in it)
+    with known_bug("D44", "lies in two memory tiers"):
+        for _ in range(6):
+            if "has taken" in (last := next(said)):
+                break
+        assert follower.calls() == [second], last
 
 
 def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None:

@@ -20,7 +20,7 @@ class Hub:
         self.tokens = {"hf_member": True, "hf_stranger": False}
         self.large_files, self.signature = {}, "first"
         self.limited_until, self.ignores_revisions = 0, False
-        self.withheld, self.troubles = None, []
+        self.withheld, self.troubles, self.delay = None, [], 0
         self.site, self.cdn = Server(self.answer), Server(self.deliver)
 
     def push(self, repo, files, branch="main"):
@@ -79,6 +79,7 @@ class Hub:
         return 200, {"Link": link} if start + PAGE < len(entries) else {}, entries[start : start + PAGE]
 
     def deliver(self, exchange):
+        time.sleep(self.delay)
         name, _, signature = exchange.path[1:].partition("?signature=")
         if signature != self.signature or "Authorization" in exchange.headers:
             return 403, {}, b""

@@ -2,6 +2,8 @@ import os
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 from checks import (
@@ -18,7 +20,7 @@ from checks import (
     size,
 )
 from checks import agents_log_in as agents_log_in
-from conftest import Cluster, wait_until
+from conftest import Cluster, known_bug, wait_until
 from hub import Hub, sha256
 from server import Server
 from test_whole import HARMED
@@ -121,6 +123,21 @@ def test_a_renamed_repository_and_an_expired_link_are_followed(hub, cluster):
     hub.signature = "second"
     assert load(agent, ref) == files
     assert any(exchange.status == 403 for exchange in hub.cdn.log)
+
+
+@pytest.mark.parametrize("nodes", [1, 8])
+def test_a_fleet_looks_each_file_up_about_once(hub: Hub, cluster: Cluster, nodes: int) -> None:
+    files = {f"{number}.bin": os.urandom(4 << 20) for number in range(8)}
+    hub.push("org/llama", files)
+    ref, agents = cluster.index("hf://org/llama"), [cluster.add_agent() for _ in range(nodes)]
+    wait_until(lambda: all(it.command("status").stdout.startswith(f"{nodes} node") for it in agents))
+    hub.site.log.clear()
+    hub.delay = 0.1
+    with ThreadPoolExecutor(nodes) as pool:
+        assert all(pool.map(lambda agent: load(agent, ref) == files, agents))
+    lookups = sum(exchange.status == 302 for exchange in hub.site.log)
+    with known_bug("B27", "lookups for") if nodes > 1 else nullcontext():
+        assert lookups <= 2 * len(files), f"{lookups} lookups for {len(files)} files"
 
 
 def test_a_rate_limit_is_waited_out_in_silence(hub, cluster):

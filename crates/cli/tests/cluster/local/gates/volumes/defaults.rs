@@ -1,6 +1,9 @@
 //! A volume that does not ask to start early depends on no process of ours.
 
-use super::{super::gate_under, *};
+use super::{
+    super::{Rig, gate_under},
+    *,
+};
 
 fn plain_node(flags: &[&str]) -> Result<Option<Kubelet>> {
     let mut node = Kubelet::new(flags)?;
@@ -48,5 +51,28 @@ fn a_version_that_only_a_gate_can_show_is_refused() -> Result<()> {
     node.rig.let_the_weights_go()?;
     assert!(node.publish(&node.rig.model).unwrap_err().to_string().contains("two tiers"));
     assert!(!node.target().exists());
+    Ok(())
+}
+
+#[test]
+fn a_version_that_was_spread_is_mounted_once_one_tier_has_room() -> Result<()> {
+    let tiers = ["--accel-dir=home/accel", "--accel-size=800KB", "--ram-size=800KB"];
+    let Some(node) = plain_node(&tiers)? else { return Ok(()) };
+    let Rig { host, model, .. } = &node.rig;
+    node.rig.let_the_weights_go()?;
+    let (others, mut leases) = ([host.publish("a", &[400_000])?, host.publish("b", &[400_000])?], Vec::new());
+    for other in &others {
+        leases.push(host.connect()?);
+        assert_eq!(leases.last_mut().unwrap().ask("load", other)?["event"], "ready");
+    }
+    assert!(node.publish(model).unwrap_err().to_string().contains("two tiers"));
+    drop(leases);
+    for other in &others {
+        wait_until("it is evicted", || succeeds(host.command(&["evict", other])).is_ok())?;
+    }
+    chainload_abilities::known_bug("D44", "two tiers", || node.publish(model).unwrap());
+    wait_until("it is evicted", || evict(&node).is_ok())?;
+    node.publish(model)?;
+    assert_eq!(node.container("private")?.ask(SAME)?, "same");
     Ok(())
 }

@@ -1,0 +1,12 @@
+# P26. A rollout outranks waiting servers in the schedule
+Status: open
+
+**Found by** a separate test of the agents, by a model.
+
+**How it showed.** Of 48 agents, 8 servers loaded in 3.2 s alone, and in 10.0 s while the other 40 prefetched another version. Promise 38 says that a prefetch yields to readers. It does on one node, but not at storage.
+
+**Cause.** `Demand::servers` counts every node that is loading, and the [schedule](../schedule.md) gives most readers to the version that has the most. A planner is not told which of its nodes only prefetch.
+
+**Attempts.** None was built. A fix needs that count in the members' reports, and a rule that still lets a rollout end on a fleet that is never idle.
+
+**Test.** `python/tests/sources/test_rollout_share.py` is expected to fail with twelve targets. While three servers waited for their 72 chunks, the rollout read 169 to 214 in nine runs. With one target it read 26 to 33.
