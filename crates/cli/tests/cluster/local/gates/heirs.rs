@@ -27,6 +27,14 @@ fn are_gone(pids: &[u32]) -> Result<()> {
     wait_until("they have gone", || !pids.iter().any(has_files))
 }
 
+/// It has gone, or SIGKILL is pending for it.
+fn is_killed(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending =
+        status.lines().find_map(|it| u64::from_str_radix(it.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+    pending.is_none_or(|mask| mask & 1 << (Signal::KILL.as_raw() - 1) != 0)
+}
+
 #[test]
 fn no_call_fails_though_the_gate_run_its_keeper_and_the_agent_are_all_killed() -> Result<()> {
     for (kind, user) in KINDS.into_iter().flat_map(|it| [(it, &[][..]), (it, &AS_A_STRANGER)]) {
@@ -103,8 +111,11 @@ fn a_reader_that_lets_go_of_the_device_does_so_for_nobody_else() -> Result<()> {
     let waited =
         kill(&gate).and_then(|()| other.run.exit_code()).and_then(|_| await_outcome(waiter, &absent));
     [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::CONT)).and(waited)?;
+    // The keeper holds the device until an agent has come, so one that is in a call can die only then.
+    wait_until("both are killed, with no agent", || [waiter, asker].into_iter().all(is_killed))?;
+    assert_eq!(shell.run.exit_code()?, 1);
     rig.start_agent().and_then(|()| are_gone(&[waiter, asker]))?;
-    assert_eq!((shell.run.exit_code()?, absent.exists()), (1, false));
+    assert!(!absent.exists());
     Ok(())
 }
 
