@@ -659,3 +659,42 @@ Someone who wrote none of these read each, and ran those with figures at 6b98aa7
 
 The outside checker was adapted to 0.4.0 and given stretches for `apply`, the directory registry, the budget for storage, `--on-change`, `--release-when-ready` and `run hf://`.
 Its breach of promise 75 in `costs` was its own mistake: it counted what a node had read for other nodes' models.
+
+## Checks that changed after 6b98aa71
+
+Someone who wrote none of these read each removed or changed line of a test, up to 0f99d189. **One check was looser than it had to be, and is tightened. One of the simulator's still is.**
+
+| check | what had changed | verdict |
+| --- | --- | --- |
+| `a_reader_that_lets_go_of_the_device_…` (638031c2) | It starts an agent before it expects the readers to have gone. | **Looser,** since that agent would kill them itself. It now first requires, with no agent, that each has gone or has SIGKILL pending, and that `run` exits with 1. |
+| The simulator's `check_overdue` (5c3b9e06) | The usual time is that of the path's slowest link, and a lender's own load excuses nothing. | Stricter, but **still looser than promise 5.** The time runs from the launch, so it counts the wait behind the borrower's own earlier reads. This was read, and not run. |
+| The same, with a bucket | A lent read whose first byte is 5 s late is overdue. | Looser, as promise 5 now is: twenty times the longest usual wait is 4 s. It excuses only that lender's reads for that borrower. |
+| The simulator's "going idle" | Up to 25 s for 20, if the bucket answers a read in the last 5 s or later. | Looser, and the old limit was wrong: a cancelled load lets its reads land, and the bucket may take all 20 s. Without a bucket it is unchanged. Any read earns the 5 s, even one that should not have begun. |
+| `shares_keep_to_the_budget_…` | It has its old length. Beyond 8 s, the two counts are skipped if versions outnumber readers. | As strict as [P7e](bugs/P7e-a-reader-for-each-version.md) allows. The cap on the rate is checked throughout again. |
+| `any_models_end_near_the_floor` | 0.5 s of slack, or 1 s if two models come within 2 s. | As the second reading asked. Nearly every draw has such a pair, so the slack is in effect twice what it first was. |
+| The stand-in kubelet and `testing/kubernetes` (3bcb647d, c718e6ee) | Their volumes ask to start early. | As strict for early volumes. The new default has only three tests and one on a real kubelet, and none of those spoils a file. |
+| The checker's `commands_answer`, `early`, `combinations` and `tempest` (f21aa1f5) | They were tightened by the second reading itself. | Stricter, and `commands_answer` has a planted lie. |
+| Tests and snapshots of messages | They expect the standard words. | As strict. |
+| The registry's tests, and the decoders' fuzzer | They call `roster` and `memory::decode` for deleted wrappers. | As strict: the same values. |
+| Upgrades from a release | A case is skipped if that release has no such flag. | As strict: of those tested, only the newly added 7e4c547e lacks `--early`. |
+| `version_12.snap` | Two more fields. | Sound, since protocol 12 is not yet released. |
+| The family `Long` | It plays 40 seeds and replays one, where others play 1,000 and 20. | New. No other family lost a seed. |
+
+### The tests that were weaker at 02c03792
+
+These were read at d27d0524, and not run. **Four kinds are still weaker.**
+
+| test | now |
+| --- | --- |
+| `the_lists_of_many_followers_…` | Strict: just 128 must be kept. |
+| `test_lagging_mirrors.py` | Strict: no agent waits for the last to join. |
+| `a_spread_version_gives_any_file_…` | Strict: it has the case of 20 chunks again. |
+| `a_first_chunk_that_took_ages_…` | Strict: the path counts for one chunk. |
+| The simulator's "keeping quiet" | A host has one allowance again. |
+| The checker's `spoilt`, `polling::*` and `a_trim_takes_no_file_…` | Strict, [as above](#with-files-immutable-from-the-first-reader). |
+| A half-dead gate, and a crash between a lease and its command's start | Each has a test. |
+| C2c's expected failure, and the registry's `witness.rs` | The first must pass, and the second has gone with its subject. |
+| `volumes::views` | **Still excuses** `tar`'s warning in the first round, though only with binds ([C1b](bugs/C1b-second-part-fails-a-tar.md)). |
+| `test_a_brief_read_of_a_part_…` | **Still allows** an eviction, if the part then reaches the disk. |
+| The simulator's room, "can never fit" and lender | **Still looser.** `room.rs` is unchanged, and the lender learns of a borrower's failing storage too soon. |
+| [Five tests that set trials aside](#tests-that-set-a-trial-aside) | **Four remain.** `one_that_is_overtaken_…` has gone. |
