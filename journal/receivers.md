@@ -122,6 +122,21 @@ That share is the only one that we tried, and it was chosen on those same seeds.
 On real links, crashes behind thin uplinks took 18.9 s with all rules and 14.9 with none, but on two other seeds 16.7 and 15.3 against 19.6 and 17.8, at loads of 120 to 160.
 So a crowded machine could not say which rule costs there. It is not the runs of neighbouring chunks, which were not yet in use.
 
+## Which rule slowed thin uplinks
+
+Still unknown. These are the slowest healthy waits with crashes, on real links. Two or four fleets ran side by side on 32 cores at loads of 40 to 280, where even the phase with no fault took 17 to 24 s for 14.
+
+| switched off | seed 1 | seed 2 | seed 3 | seed 4 |
+| --- | --: | --: | --: | --: |
+| nothing | 19.3 | 23.4 | 21.3 | 20.8 |
+| leaders' claims | 23.3 | 21.2 | | |
+| the newest chunks from any predecessor | 21.0 | 22.2 | | |
+| going around a rack at half speed | | | 20.5 | 20.4 |
+| the two rules for early latecomers | | | 18.6 | 20.1 |
+| all five | 17.6 | 18.6 | 19.3 | 18.4 |
+
+Without all five it was quicker on every seed, by 1.7 to 4.8 s. The two rules for early latecomers are the best lead. They stay, since the lead is two noisy runs and they gain for loads that trickle in.
+
 ## What else lost
 
 | attempt | simulated |

@@ -105,6 +105,8 @@ An open-ended request that later chunks join would read bytes that may yet be st
 - **Twenty models on 100 Gb/s links end about 3 s later than they did, and so does their median.** The last few have one server each, whose links leave storage half idle.
   Reserving readers for such a server did not help, and is what costs the median. That rule has since been taken out:
   without it three runs took 57.7, 58.7 and 59.7 s, with medians of 31.1 to 31.3, and the simulator's seeds with several versions passed.
+  At 0f99d189, on a machine loaded to 40, two runs took 60.8 and 60.0 s, with medians of 31.7 and 31.3. The adapters' median was then 3.15 and 2.24 s.
+- **Nodes that prefetch count as servers.** Beside 40 of them, eight real servers loaded another version in 10 s for 3.2. The chains do not know which loads are prefetches.
 - **One election for the fleet.** Versions that have different planners have different schedules. Only the cap on the rate is then divided, by the share of domains in reach.
 - **The canvass** still serves loads that their storage refuses.
 - **Blank agents whose registry is over 30 s late** still each read a copy ([P7b](bugs/P7b-no-councillor-in-reach.md)).
