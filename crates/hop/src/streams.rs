@@ -4,7 +4,7 @@
 //! and crowd out other sources.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -27,11 +27,22 @@ const CAPPED_STREAM_BYTES: u64 = 12 << 20;
 #[derive(Default)]
 pub struct Queue {
     pub bytes: AtomicU64,
+    pub chunks: AtomicUsize,
     /// How much the stream has shown that it can take with no help from another. Nothing, while its thread is busy.
     room: AtomicU64,
 }
 
 impl Queue {
+    pub fn handle_asked(&self, len: u32) {
+        self.bytes.fetch_add(len.into(), Relaxed);
+        self.chunks.fetch_add(1, Relaxed);
+    }
+
+    pub fn handle_ended(&self, len: u32) {
+        self.bytes.fetch_sub(len.into(), Relaxed);
+        self.chunks.fetch_sub(1, Relaxed);
+    }
+
     /// `best_speed` is in bytes a second. Room for only half a window at that speed means that another stream is
     /// always tried, in case the network limits each connection.
     pub fn set_room(&self, best_speed: f64, window: Duration, is_waiting: bool) {

@@ -23,7 +23,7 @@ pub enum Hello {
     Control(Digest),
     /// `Request`s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
-    /// If that is encrypted, each chunk goes in a parcel, and is answered by a [`RECEIPT`].
+    /// If that is encrypted, each chunk of [`PARCEL_BYTES`] or more goes in a parcel, and is answered by a [`RECEIPT`].
     Chunks { version: Digest, by: SocketAddr, is_bulk: bool },
     /// Answered by a length of four bytes, the manifest, and a frame with the version's verified names.
     Manifest(Digest),
@@ -57,6 +57,9 @@ pub struct Request {
     /// See [`Background::urgency`](chainload_traffic::Background::urgency).
     pub urgency: Option<u8>,
 }
+
+/// A smaller chunk costs less to seal again than to keep, and a parcel's secret would add 52 bytes to it.
+pub const PARCEL_BYTES: u32 = 16 << 10;
 
 /// No request looks like it.
 pub const RECEIPT: [u8; 4] = [u8::MAX; 4];

@@ -24,7 +24,8 @@ pub struct Slot {
     /// Dropped before `writer`, so that the next writer never overlaps it.
     window: Option<Box<dyn Window>>,
     writer: Writer,
-    hasher: Hasher,
+    /// It has 2 KB, and a slot is moved often on its way to a stream.
+    hasher: Box<Hasher>,
     filled: usize,
     /// Empty until it is needed.
     stage: Vec<u8>,
@@ -81,7 +82,7 @@ impl Slot {
         Ok(Self {
             window: None,
             writer: Writer { claim: claim.clone(), id, verifier, watched_by: None },
-            hasher: Hasher::new(claim.0.manifest.chunk(id).len),
+            hasher: Hasher::new(claim.0.manifest.chunk(id).len).into(),
             filled: 0,
             stage: Vec::new(),
             is_staging: false,
@@ -206,7 +207,7 @@ impl Slot {
 
     /// Forgets all that has been written.
     pub fn rewind(&mut self) {
-        (self.hasher, self.filled) = (Hasher::new(self.writer.chunk().len), 0);
+        (*self.hasher, self.filled) = (Hasher::new(self.writer.chunk().len), 0);
     }
 
     /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.

@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     job::Job,
     links::numa,
-    protocol::{Hello, RECEIPT, Request},
+    protocol::{Hello, PARCEL_BYTES, RECEIPT, Request},
     tcp::Tcp,
     transport::Transport,
 };
@@ -36,6 +36,8 @@ use crate::{
 const CONTESTED_STREAMS: usize = 8;
 /// Its socket, and its thread's runtime.
 const BULK_DESCRIPTORS: u32 = 4;
+/// With a window of 30 ms, so many in flight are 2,000 a second. However small, each costs a relay some 30 µs.
+const LIGHT_CHUNKS: usize = 64;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -70,13 +72,14 @@ impl Transport for Pipe {
         self.streams.retain(|stream| !stream.jobs.is_closed());
         let is_bulk = self.pair.is_some()
             || self.streams.iter().any(|stream| stream.is_bulk)
-            || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES;
+            || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES
+            || self.streams.iter().map(|it| it.queue.chunks.load(Relaxed)).sum::<usize>() >= LIGHT_CHUNKS;
         let chosen = if is_bulk { self.choose_bulk() } else { choose_light(&self.streams, is_contested) };
         let place = chosen.unwrap_or_else(|| {
             self.streams.push(self.open(is_bulk));
             self.streams.len() - 1
         });
-        self.streams[place].queue.bytes.fetch_add(job.chunk.len.into(), Relaxed);
+        self.streams[place].queue.handle_asked(job.chunk.len);
         _ = self.streams[place].jobs.send(job);
     }
 }
@@ -198,10 +201,12 @@ async fn stream(
                 false => None,
             };
             decoder.expect(job.chunk.len, coding.is_some());
+            let is_large = job.chunk.len >= PARCEL_BYTES;
+            let kept = kept.as_ref().filter(|_| is_large);
             kept.iter().try_for_each(|kept| decoder.begin_keeping(&mut reader, kept, coding))?;
             let mut received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
             tcp.traffic.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
-            if let Some(kept) = kept.as_ref().filter(|_| received.is_ok()) {
+            if let Some(kept) = kept.filter(|_| received.is_ok()) {
                 received = decoder.end_keeping(&mut reader).map(|coding| {
                     if job.outcome == Outcome::Landed {
                         kept.handle_verified((version, job.id), coding);
@@ -219,7 +224,7 @@ async fn stream(
                 }
                 continue;
             }
-            queue.bytes.fetch_sub(job.chunk.len.into(), Relaxed);
+            queue.handle_ended(job.chunk.len);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
                 tcp.traffic.counters.add(Count::CorruptChunks, 1);
@@ -231,7 +236,10 @@ async fn stream(
                 queue.set_room(best_speed, WINDOW_SLACK, headroom.lock().is_waiting());
                 drop(job);
                 // A stream that always has bytes to read would not ask for more until it had run dry.
-                tokio::task::yield_now().await;
+                // Small chunks use up the task's turn by their number.
+                if is_large {
+                    tokio::task::yield_now().await;
+                }
             }
         }
     };

@@ -18,9 +18,9 @@ pub struct Requests {
     /// Less than a word.
     unparsed: Vec<u8>,
     waiting: VecDeque<Request>,
-    answers: u64,
+    parcels: u64,
     receipts: u64,
-    /// Those whose pages the socket may still hold, each with the number of its answer.
+    /// Those whose pages the socket may still hold, each with the number of its parcel.
     lent: VecDeque<(u64, Coding)>,
 }
 
@@ -40,9 +40,9 @@ impl Requests {
         }
     }
 
-    pub fn handle_answer(&mut self, lent: Option<Coding>) {
-        self.answers += 1;
-        self.lent.extend(lent.map(|coding| (self.answers, coding)));
+    pub fn handle_parcel(&mut self, lent: Option<Coding>) {
+        self.parcels += 1;
+        self.lent.extend(lent.map(|coding| (self.parcels, coding)));
     }
 
     async fn read(&mut self, connection: &mut Connection) -> io::Result<usize> {
@@ -54,9 +54,9 @@ impl Requests {
         for &word in words {
             if word != RECEIPT {
                 self.waiting.push_back(Request::from_bits(u32::from_le_bytes(word)));
-            } else if self.receipts < self.answers {
+            } else if self.receipts < self.parcels {
                 self.receipts += 1;
-                let read = self.lent.pop_front_if(|(answer, _)| *answer == self.receipts);
+                let read = self.lent.pop_front_if(|(parcel, _)| *parcel == self.receipts);
                 read.into_iter().for_each(|(_, coding)| coding.handle_receipt());
             } else {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a receipt for nothing"));
@@ -76,7 +76,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn each_receipt_frees_its_own_answer_even_from_behind_requests_and_one_too_many_ends_the_stream() {
+    async fn each_receipt_frees_its_own_parcel_even_from_behind_requests_and_one_too_many_ends_the_stream() {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), Security::default()).unwrap();
         let (dialer, addr) = (Dialer::new(Security::default(), None), listener.local_addr());
         let (mut peer, mut ours) =
@@ -85,7 +85,7 @@ mod tests {
         kept.handle_verified(name, None);
         kept.take(name);
         for is_lent in [false, true, true] {
-            requests.handle_answer(kept.room_for(1).filter(|_| is_lent));
+            requests.handle_parcel(kept.room_for(1).filter(|_| is_lent));
         }
         let request = Request { chunk: 7, coding: None, urgency: None };
         for still_lent in [2, 1, 0] {

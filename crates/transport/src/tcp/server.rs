@@ -16,7 +16,7 @@ use chainload_wire::{Connection, Listener, reserve::check_room};
 use crate::{
     allowance::{MAX_DISK_BYTES, Share, Use},
     links::numa,
-    protocol::{Request, unless_abandoned},
+    protocol::{PARCEL_BYTES, Request, unless_abandoned},
     serving::Payer,
     tcp::{Tcp, requests::Requests},
 };
@@ -66,7 +66,7 @@ async fn serve_chunks<F: Future<Output = bool>>(
     announce: impl Fn() -> F,
     tcp: &Tcp,
 ) -> io::Result<()> {
-    let (mut requests, is_parcel) = (Requests::default(), is_bulk && connection.is_encrypted());
+    let (mut requests, has_parcels) = (Requests::default(), is_bulk && connection.is_encrypted());
     let card = tcp.caller.dialer.cards().at(connection.tcp().local_addr()?);
     card.filter(|_| payer.is_none()).inspect(|card| numa::move_beside(card));
     let (mut last, mut pacer, mut has_warned) = (None, Pacer::default(), false);
@@ -80,8 +80,13 @@ async fn serve_chunks<F: Future<Output = bool>>(
             }
             has_warned = has_warned || announce().await;
             last = tcp.cache.chunk_in_memory(version, request.chunk);
-            let whole = || tcp.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
-            let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;
+            let listed = || {
+                let manifest = tcp.cache.manifest(version).filter(|it| request.chunk < it.chunk_count())?;
+                Some(manifest.chunk(request.chunk).len)
+            };
+            let len =
+                last.as_ref().map(|extent| extent.len).or_else(listed).ok_or(io::ErrorKind::NotFound)?;
+            let is_parcel = has_parcels && len >= PARCEL_BYTES;
             pacer.admit(&connection, (version, len, request.urgency), &tcp.traffic.background)?.await;
             let answered = match &last {
                 Some(extent) => {
@@ -105,7 +110,13 @@ async fn serve_chunks<F: Future<Output = bool>>(
             if !matches!(answered, Answered::Afresh) {
                 tcp.traffic.counters.add(Count::ForwardedBytes, len.into());
             }
-            requests.handle_answer(if let Answered::Lent(coding) = answered { Some(coding) } else { None });
+            if is_parcel {
+                requests.handle_parcel(if let Answered::Lent(coding) = answered {
+                    Some(coding)
+                } else {
+                    None
+                });
+            }
             Ok(())
         })
         .await?;
