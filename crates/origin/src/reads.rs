@@ -35,6 +35,8 @@ use crate::{
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
+/// Nor so many chunks, however small.
+const TRICKLE_CHUNKS: usize = 64;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// One load's way to storage. A trickle is read on the agent's own thread, and more on threads of
@@ -155,7 +157,10 @@ impl Origin {
             Read { source, file, job, abort }
         }));
         self.threads.retain(|thread| !thread.reads.is_closed());
-        if self.threads.is_empty() && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES {
+        if self.threads.is_empty()
+            && self.aborts.len() < TRICKLE_CHUNKS
+            && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES
+        {
             self.own.queued_bytes.fetch_add(len, Relaxed);
             self.own.begin(reads).for_each(|read| _ = tokio::spawn(read));
             return;
