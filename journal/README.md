@@ -170,6 +170,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [two-thousand](two-thousand.md): 2,000 real agents play the target of half a minute.
 - [receivers](receivers.md): Receivers that choose their own sources lost to the chains twice. Each cause was mended instead.
 - [middle-rate](middle-rate.md): Why more cores give a relay nothing, and what ready pages would gain.
+- [many-chunks](many-chunks.md): Taking 153,000 chunks off the main thread, and the stalls that the middle's last measurement showed.
 - [testing-the-data-path](testing-the-data-path.md): Faults found in several links and lending, and verdicts on changed checks.
 
 ## Making 55530738 trustworthy
