@@ -88,7 +88,10 @@ impl Manager {
         let outcome = until_in_order(|| self.act(action, model, Instant::now())).await.map_err(|error| {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
-                ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
+                ManageError::Leased(_)
+                | ManageError::Loading
+                | ManageError::Pinned
+                | ManageError::Declared => RefusalKind::InUse,
                 ManageError::OutcomeUnknown(..) => RefusalKind::OutcomeUnknown,
                 ManageError::DiskHangs
                 | ManageError::StateIsAnothers(..)
@@ -246,8 +249,8 @@ fn check_evictable(
 ) -> Result<(), ManageError> {
     match cache.manage().list().into_iter().find(|version| version.model.digest == digest) {
         Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
+        _ if is_declared => Err(ManageError::Declared),
         Some(version) if version.pinned => Err(ManageError::Pinned),
-        _ if is_declared => Err(ManageError::Pinned),
         _ if is_wanted() => Err(ManageError::Loading),
         Some(_) => Ok(()),
         None => Err(ManageError::NotCached),

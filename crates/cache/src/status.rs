@@ -65,6 +65,8 @@ pub enum ManageError {
     Loading,
     #[error("it is pinned; unpin it first")]
     Pinned,
+    #[error("it is declared with `pin = true`; `chainload apply` a file without that first")]
+    Declared,
     #[error(
         "done for now, but the disk tier hangs, so a restart may undo it; repeat it once the disk answers"
     )]

@@ -218,7 +218,7 @@ impl Orders {
             Ok(outcome) => outcome,
             Err(ManageError::NotCached) => Outcome::NotCached,
             Err(ManageError::Leased(_)) => Outcome::Leased,
-            Err(ManageError::Pinned) => Outcome::Pinned,
+            Err(ManageError::Pinned | ManageError::Declared) => Outcome::Pinned,
             Err(ManageError::Loading) => Outcome::Loading,
             Err(error @ ManageError::OutcomeUnknown(..)) => Outcome::Unsure(error.to_string()),
             Err(error) => Outcome::Failed(error.to_string()),

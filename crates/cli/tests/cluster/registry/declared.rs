@@ -217,6 +217,10 @@ fn one_that_has_yielded_refuses_an_eviction_too_since_it_would_come_back() -> Re
     let (cluster, [higher, lower]) = tight_node()?;
     apply(&cluster, &pinned(&[&higher, &lower]))?;
     assert_eq!(outcome(&cluster, 0, &["evict", &lower.reference, "--fleet"])?.0, 76);
+    for model in [&lower, &higher] {
+        let (code, said) = outcome(&cluster, 0, &["evict", &model.reference])?;
+        assert!(code == 76 && said.contains("chainload apply") && !said.contains("unpin"), "{said}");
+    }
     Ok(())
 }
 
