@@ -166,7 +166,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [the-kubernetes-registry](the-kubernetes-registry.md): Members and the record in the Kubernetes API.
 - [schedule](schedule.md): One schedule shares storage among versions, and any idle agent may read.
 - [overdue-reads](overdue-reads.md): When a late read of storage is a failure, for lenders and for heads.
-- [breaches-after-the-schedule](breaches-after-the-schedule.md): Eight untraced breaches that an outside checker saw.
+- [breaches-after-the-schedule](breaches-after-the-schedule.md): Eight breaches that an outside checker saw, and what they were.
 - [two-thousand](two-thousand.md): 2,000 real agents play the target of half a minute.
 - [receivers](receivers.md): Receivers that choose their own sources lost to the chains twice. Each cause was mended instead.
 - [middle-rate](middle-rate.md): Why more cores give a relay nothing, and what ready pages would gain.

@@ -1,6 +1,6 @@
 # Breaches that an outside checker saw after the schedule
 
-It ran twice, each time with a new seed, adapted to the promises that 0.4.0 changes. The numbers are the checker's own. None of these has been traced.
+It ran twice, each time with a new seed, adapted to the promises that 0.4.0 changes. The numbers are the checker's own. All but 13 have been [traced since](#traced-since).
 At 0bbdfe52 seven fleets ran at once, beside other work. At 1a529e33 eleven did, on an otherwise idle machine of 32 cores.
 
 | promise | stretch | at | what it saw |
@@ -20,6 +20,10 @@ At 1a529e33, 400 servers with faults served after 87.0 s in one run. That seed h
 
 | promise | what it was |
 | --- | --- |
+| 49 | Fixed: [D43](bugs/D43-peers-stream-keeps-a-risen-file.md). That run's record is lost, so it was matched by a reproduction with the same sizes. |
+| 41 | The open [D6d](bugs/D6d-risen-files-do-not-return.md): the version would have fitted. |
+| 75 | The checker's mistake. It counted what the node had read from storage for other nodes' models. In a repeat, that was 458,752 of 2,477,351 bytes, and the rest was within the limit. |
+| 4 | [The checker's mistake](holding-the-device.md#a-breach-that-was-the-checkers). It had killed that gate itself. |
 | 5 | New, and fixed: [R8c](bugs/R8c-slower-lender-looks-overdue.md). |
 | 11 | [N9](bugs/N9-slow-reader-in-a-large-rack.md), now partly fixed. |
 | 6 | [P6](bugs/P6-collapsed-loader.md). In 80 more trials, three took 10.0 to 10.7 s, all behind queues of 1 or 4 s. The healthy mate was judged slow too, and in two the collapsed one had left its planner. Where the logs were read to the end, the fall was proven after 11 s. |

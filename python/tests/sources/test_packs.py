@@ -4,14 +4,18 @@ import os
 import stat
 import struct
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails, load
-from conftest import Cluster, require
-from server import Server, served
+from conftest import Cluster, known_bug, require
+from server import Exchange, Server, served
 from test_oci import archive, log_in
 from test_umasks import ACL, OTHER
 
@@ -185,6 +189,29 @@ def test_what_describes_a_model_at_a_source_is_open_only_if_that_is_or_by_the_pu
                 cluster.command(*publish, *flags, "--store", bucket.store), 0 if is_open else BAD_REQUEST
             )
             assert bool(bucket.objects) == is_open
+
+
+def test_a_reader_that_a_buckets_policy_denies_a_file_cannot_read_its_header(cluster: Cluster) -> None:
+    header = b'{"__metadata__":{"customer":"SECRET"},"w":{"dtype":"U8","shape":[4],"data_offsets":[0,4]}}'
+    key = "private/m/model.safetensors"
+    bucket = Bucket({key: struct.pack("<Q", len(header)) + header + b"1234"})
+
+    def by_policy(exchange: Exchange) -> object:
+        is_denied = "/private/" in exchange.path and "Authorization" not in exchange.headers
+        return (403, {}, b"") if is_denied else bucket.answer(exchange)
+
+    with bucket, Server(by_policy) as front:
+        store = f"s3://bucket?endpoint={front.url}&access_key_id=publisher&secret_access_key=s"
+        published = cluster.command("publish", "private/m", "--name=m", "--store", store)
+        assert published.returncode == 0 or "--manifests-guarded" in published.stderr
+        with pytest.raises(HTTPError, match="403"):
+            urlopen(f"{front.url}/bucket/{key}")
+        seen = [urlopen(f"{front.url}/bucket/{it}").read() for it in bucket.objects.keys() - {key}]
+    for end in [it[start:] for it in seen for start in range(len(it))]:
+        with suppress(zlib.error):
+            seen.append(zlib.decompressobj(-15).decompress(end))
+    with known_bug("B2f", "the header shows"):
+        assert not any(b"SECRET" in it for it in seen), "the header shows"
 
 
 @pytest.mark.parametrize("flag", ["--pack", "--base={}"])

@@ -165,6 +165,27 @@ fn with_no_agent_run_ends_an_outsider_in_a_dead_gate_before_its_call_fails() -> 
 }
 
 #[test]
+fn an_outsider_is_not_told_that_a_file_is_absent_once_run_has_been_killed() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
+        outsider.ask(&format!("cd {}; echo", shell.ask("realpath $M")?))?;
+        assert_eq!(outsider.ask("echo *.bin")?, "late.bin");
+        let ours = [shell.run.0.id(), shell.ask("echo $PPID")?.parse()?, shell.ask("echo $$")?.parse()?];
+        ours.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+        rig.agent = None;
+        // The last dies with its parent, so it goes first.
+        ours.into_iter().rev().try_for_each(|pid| signal(pid, Signal::KILL))?;
+        outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
+        kill(&gate)?;
+        let heard = outsider.lines.recv_timeout(Duration::from_secs(60));
+        chainload_abilities::known_bug("C8f", "absent", || assert!(heard.is_err(), "{kind}: {heard:?}"));
+    }
+    Ok(())
+}
+
+#[test]
 fn once_the_version_is_whole_a_gates_death_ends_only_a_reader_that_has_stayed_inside() -> Result<()> {
     for (kind, stays) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
         let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };

@@ -181,6 +181,36 @@ fn a_node_that_is_away_while_etcd_is_emptied_is_named_and_listings_warn() -> Res
 }
 
 #[test]
+fn a_running_node_that_is_cut_off_from_an_emptied_etcd_is_never_left_out_in_silence() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    cluster.start_agents([0])?;
+    let _cut_off = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    await_keys(&cluster, "members", 2)?;
+    let model = held_by(&cluster, &[1])?;
+    gate.shut();
+    await_keys(&cluster, "members", 1)?;
+    let is_left_out = || {
+        let (code, said) = outcome(&cluster, 0, &["ls", "--fleet"]).unwrap();
+        code == 0 && !said.contains("1 of 2") && !said.contains("node-1-0")
+    };
+    assert!(!is_left_out());
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    await_keys(&cluster, "members", 1)?;
+    // The asked agent doubts the list for 30 s, and may remember the node a little longer.
+    let end = std::time::Instant::now() + std::time::Duration::from_secs(90);
+    chainload_abilities::known_bug("F5d", "it is left out", || {
+        while std::time::Instant::now() < end {
+            assert!(!is_left_out(), "it is left out");
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
+    });
+    assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    assert_eq!(outcome(&cluster, 0, &["ls", "--nodes=node-0-0,node-1-0"])?.0, 1);
+    Ok(())
+}
+
+#[test]
 fn a_command_fails_while_agents_return_to_an_etcd_whose_keys_were_deleted() -> Result<()> {
     for is_watching in [true, false] {
         let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
