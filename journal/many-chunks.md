@@ -57,6 +57,16 @@ Neither was kept. Their cheaper runs also forwarded more, and 15,000 fences a GB
 **We blamed the two bold runs on a disturbed host, and were wrong.** On a quiet one, four of the last measurement's six runs took 4.5 s longer, and none of 0.3.0's did.
 In those four the middle sent 97 or 98% of the model. The rest, 240 to 360 MB, takes 5 to 7 s on the holder's slow path to the follower.
 A build without this entry's changes, on a busy machine, also sent about 300 MB that way, and its follower went around the holder only at the end.
-ca4d4d1d had no such run in 18. We suspect [the rule that a loader takes from several holders](receivers.md), but have not traced it, and it has no test.
+ca4d4d1d had no such run in 18. We first suspected the rule that a loader takes from several holders.
+
+The likely cause is [its neighbour](receivers.md): a new agent takes its link to be like its holder's (`hoped`, in `member/load.rs`). In turn on 8 cores:
+
+| | GB/s |
+| --- | --- |
+| 5e3e681f, which brought both | 7.9, **2.1, 2.3** |
+| 2e980d10 without `hoped` | 7.6, 6.8, 7.2 |
+
+In both slow runs the rack read hundreds of chunks from storage again, with no fault, and one log still showed the proof: the holder's link had "fallen".
+The rule stays, since it is what took a load beside a busy holder from 10.5 floors to 3.6, and we did not run those cases without it. The stall has no test.
 
 Once, with 6b98aa71 at a load average of 100, the follower came first in the ring, behind the slow path. Neither load ended in 120 s, though the middle had a fast path to the holder.
