@@ -22,6 +22,7 @@ So two thirds came of choosing a thread by bytes alone, and true chunks never pa
 ## Each change
 
 Three rounds in turn on an idle machine of 32 virtual AMD EPYC cores, without LTO. Each row adds to the one above. In the first round the host withheld much CPU.
+[The patch](many-chunks.patch) has the switches, also for the middle, and applies to 2df3d67d.
 
 | | busiest thread, CPU-s | all threads, CPU-s a GB | slowest load, s |
 | --- | --- | --- | --- |
