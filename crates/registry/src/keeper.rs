@@ -28,6 +28,8 @@ const EARLIER_FILE: &str = "registry";
 const TICK: Duration = Duration::from_secs(1);
 /// Before an agent writes by itself. The first of a large fleet spares the rest.
 const MOST_REST: Duration = Duration::from_secs(2);
+/// Any agent can write a new fleet's first record, and thousands that start together may not hear of it for seconds.
+const MOST_REST_IN_A_CROWD: Duration = Duration::from_secs(60);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
 /// Each lost race is another's write that went through.
 const MOST_RACES: u64 = 200;
@@ -201,6 +203,11 @@ impl Keeper {
                 self.hear(&text);
             }
             if self.is_behind() {
+                if self.fleet().is_none() && reporter.is_fleet_large() {
+                    let mut wishes = self.wishes.subscribe();
+                    let rest = MOST_REST_IN_A_CROWD.mul_f64(fastrand::f64());
+                    _ = timeout(rest, wishes.wait_for(Option::is_some)).await.map(drop);
+                }
                 sleep(MOST_REST.mul_f64(fastrand::f64())).await;
             }
             if self.is_behind()

@@ -36,6 +36,8 @@ pub struct Reporter {
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
+    /// It lists a whole council of domains.
+    large: Arc<AtomicBool>,
     /// When we last found that the registry had dropped us.
     forgotten: watch::Sender<Option<Instant>>,
     /// The peers of our last life, and until when they may be slower to register than we were.
@@ -72,8 +74,8 @@ pub fn start(
     }
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
-    let (stored, current, stalled, forgotten) = Default::default();
-    (Reporter { labels, reports, stored, current, stalled, forgotten, remembered }, view)
+    let (stored, current, stalled, large, forgotten) = Default::default();
+    (Reporter { labels, reports, stored, current, stalled, large, forgotten, remembered }, view)
 }
 
 async fn run(
@@ -131,6 +133,7 @@ impl Reporter {
 
     pub fn listed(&self, view: View, term: Term) {
         self.current.store(true, Relaxed);
+        self.large.store(view.seats.len() >= chainload_chain::council::SIZE, Relaxed);
         _ = self.reports.send(Report::Listed { view, term });
     }
 
@@ -140,6 +143,10 @@ impl Reporter {
 
     pub fn is_current(&self) -> bool {
         self.current.load(Relaxed)
+    }
+
+    pub fn is_fleet_large(&self) -> bool {
+        self.large.load(Relaxed)
     }
 
     pub fn watch_stored(&self) -> watch::Receiver<Option<String>> {

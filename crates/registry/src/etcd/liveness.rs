@@ -38,8 +38,12 @@ impl Leases {
         Ok(Self { short: short.id, long: long.id })
     }
 
-    /// Each renewal is answered, so this is also what notices a connection that has gone silent.
     pub async fn renew(self, client: &Client) -> Result<Infallible, Status> {
+        outlast_backlog(|| self.renew_on_one_stream(client)).await
+    }
+
+    /// Each renewal is answered, so this is also what notices a connection that has gone silent.
+    async fn renew_on_one_stream(self, client: &Client) -> Result<Infallible, Status> {
         let (renewals, requests) = unbounded();
         ask(&renewals, LeaseId { id: self.short });
         let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
@@ -62,6 +66,21 @@ impl Leases {
                 ask(&renewals, LeaseId { id: self.short });
             }
         }
+    }
+}
+
+/// A leader that is a second behind with its writes ends the stream of renewals. If that ended the session too, a whole fleet
+/// would register again, and keep it behind: see journal/two-thousand.md.
+async fn outlast_backlog<F>(renew: impl Fn() -> F) -> Result<Infallible, Status>
+where
+    F: Future<Output = Result<Infallible, Status>>,
+{
+    loop {
+        let Err(status) = renew().await;
+        if !status.message().ends_with("waiting for the applied index took too long") {
+            return Err(status);
+        }
+        sleep(RENEW_EVERY.mul_f64(fastrand::f64() / 3.0)).await;
     }
 }
 
@@ -111,4 +130,20 @@ impl Etcd {
 /// A refusal is an answer too, so a token that has expired costs no login.
 fn is_answer<T>(outcome: Result<T, Status>) -> bool {
     !outcome.is_err_and(|status| is_silence(&status))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_leader_that_is_behind_ends_no_session_but_any_other_failure_does() {
+        let behind = "etcdserver: request timed out, waiting for the applied index took too long";
+        let causes = RefCell::new([behind, behind, "etcdserver: no leader", behind].into_iter());
+        let renew = || ready(Err(Status::unavailable(causes.borrow_mut().next().unwrap())));
+        let Err(status) = outlast_backlog(renew).await;
+        assert_eq!(status.message(), "etcdserver: no leader");
+    }
 }
