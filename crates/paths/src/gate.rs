@@ -61,7 +61,13 @@ pub fn thread_name(thread: &Path) -> Option<String> {
 pub fn insiders(device: Device) -> impl Fn(&Path) -> bool {
     // A bind that the whole machine sees says nothing about any one process.
     let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
-    move |process| works_in(process, device) || binds_count && was_given(process, device)
+    // The process that clears the gate away has its root open.
+    let is_ours = |process: &Path| {
+        fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == NAME.to_bytes())
+    };
+    move |process| {
+        (works_in(process, device) || binds_count && was_given(process, device)) && !is_ours(process)
+    }
 }
 
 /// For a reader to keep open beside a gate's device, so that the agent [finds it](has_inherited).

@@ -113,6 +113,10 @@ impl<S: Subject> TendedGate<S> {
             None => {
                 if Hold::has_a_trace(&self.place) {
                     self.clear(true);
+                    // Its link cannot be made in a dead gate, and the call would wait for as long as anyone has the device.
+                    if !self.subject.is_spread() && self.is_dead_gate_in_the_way() {
+                        return Err(io::Error::other("a dead gate is still mounted"));
+                    }
                 }
                 // The last mount point to go takes `gates/` with it, perhaps just now.
                 self.subject.make_mount_point().or_else(|_| self.subject.make_mount_point())?;
@@ -236,6 +240,11 @@ impl<S: Subject> TendedGate<S> {
             let model = self.subject.label();
             tracing::warn!(%model, failure, "a gate has died; ending whoever is still inside it");
         }
+    }
+
+    fn is_dead_gate_in_the_way(&self) -> bool {
+        let point = self.place.mount_point();
+        self.is_stuck.load(Relaxed) && device_of_folder(&point) != point.parent().and_then(device_of_folder)
     }
 
     /// Unless the copy `is_whole`, paths lead through the gate when this returns.

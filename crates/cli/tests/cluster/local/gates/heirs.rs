@@ -83,9 +83,42 @@ fn the_agent_ends_them_before_it_unmounts_a_dead_gate_whose_holders_are_stopped(
     Ok(())
 }
 
-/// The holder has closed the mark by which the agent would find it, and nobody is left to let go for it.
+/// The process that the agent has started to clear a dead gate, unless that has ended before it was seen.
+fn await_clearer(rig: &Rig) -> Result<Option<u32>> {
+    let (agent, mut clearer) = (rig.agent.as_ref().context("no agent")?.0.id(), None);
+    wait_until("the agent clears the gate", || {
+        clearer = gate_under(agent).filter(|_| !rig.host.log().contains("a gate has died"));
+        clearer.is_some() || rig.host.log().contains("a gate has died")
+    })?;
+    Ok(clearer)
+}
+
+/// That process has the gate's root open, as one inside has. The keeper is paused until it is there.
+#[test]
+fn a_keeper_spares_the_process_that_clears_a_dead_gate() -> Result<()> {
+    let Some(rig) = Rig::new(&[])?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let watchers = [shell.run.0.id(), shell.ask("echo $PPID")?.parse()?];
+    watchers.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+    let seen = kill(&gate).and_then(|()| await_clearer(&rig));
+    watchers.into_iter().for_each(|pid| _ = signal(pid, Signal::CONT));
+    seen.and_then(|_| wait_until("it has ended", || rig.host.log().contains("a gate has died")))?;
+    assert!(!rig.host.log().contains("failure="), "{}", rig.host.log());
+    rig.leaves_no_mount()
+}
+
 #[test]
 fn a_dead_gate_is_cleared_though_another_user_keeps_its_device() -> Result<()> {
+    clear_beside_a_holder(|_| Ok(()))
+}
+
+#[test]
+fn a_held_gate_is_cleared_though_the_first_process_that_tries_is_killed() -> Result<()> {
+    clear_beside_a_holder(|rig| await_clearer(rig).map(|it| _ = it.map(|pid| signal(pid, Signal::KILL))))
+}
+
+/// The holder has closed the mark by which the agent would find it, and nobody is left to let go for it.
+fn clear_beside_a_holder(after_the_death: impl FnOnce(&Rig) -> Result<()>) -> Result<()> {
     let Some(rig) = open_to_all(KINDS[0])? else { return Ok(()) };
     let (mut holder, mut shell) = (early_as(&AS_A_STRANGER, &rig)?, early_as(&[], &rig)?);
     let helpers = [holder.run.0.id(), holder.ask("echo $PPID")?.parse()?];
@@ -95,7 +128,8 @@ fn a_dead_gate_is_cleared_though_another_user_keeps_its_device() -> Result<()> {
     signal(helpers[0], Signal::STOP)?;
     helpers.into_iter().rev().try_for_each(|pid| signal(pid, Signal::KILL))?;
     let [.., waiter, asker] = start_workers(&mut shell)?;
-    let cleared = kill(&rig.gate()?).and_then(|()| are_gone(&[waiter, asker]));
+    let cleared =
+        kill(&rig.gate()?).and_then(|()| after_the_death(&rig)).and_then(|()| are_gone(&[waiter, asker]));
     signal(idler, Signal::KILL).and(cleared)?;
     assert_eq!((shell.run.exit_code()?, rig.host.path("open/absent").exists()), (1, false));
     rig.leaves_no_mount()
