@@ -64,8 +64,8 @@ fn a_senior_without_relay_between_domains_lets_the_others_find_each_other() -> R
 
 #[test]
 fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
-    // One head's storage link collapses once it has a range. Returns what it read from then on,
-    // and how much of that it began only when the others had no more to begin.
+    // One head's storage link slows once it has a range, to just over the twentieth that is a failure.
+    // Returns what it read from then on, and how much of that it began only when the others had no more to begin.
     let read_while_slow = |stealing: &str| -> Result<(u64, u64)> {
         let agent_args = vec!["--stealing".into(), stealing.into()];
         let cluster = Cluster::start(Spec { agent_args, ..spec(&[3]) })?;
@@ -73,7 +73,7 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
         let loads = cluster.load_on(cluster.all(), &model)?;
         under_way(&cluster, 0, &model)?;
         let head = cluster.reads(&model).readers()[0];
-        let _slow = cluster.strike(Fault::SlowStorage(0.02), &[head])?;
+        let _slow = cluster.strike(Fault::SlowStorage(0.06), &[head])?;
         let before = cluster.reads(&model).bytes_by(head);
         all_served(&loads)?;
         assert_read_once(&cluster, &model);
@@ -90,7 +90,25 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
     println!("with stealing it read {read} bytes and kept {robbed}; without, it kept {left_alone}");
     // Reads that have begun cannot be stolen, and how many those are differs from run to run.
     assert!(2 * robbed < left_alone, "too little was stolen");
-    assert!(read < 64 * (16 << 10), "it read more than a head may have in flight");
+    Ok(())
+}
+
+/// A fiftieth is a failure, so its rack need not wait for the reads that it has begun.
+#[test]
+fn when_a_heads_storage_fails_only_its_open_reads_are_made_again() -> Result<()> {
+    let cluster = Cluster::start(spec(&[3]))?;
+    let model = cluster.publish("m", Shape { chunk_bytes: 16 << 10, ..Shape::of(MODEL_BYTES) })?;
+    let loads = cluster.load_on(cluster.all(), &model)?;
+    under_way(&cluster, 0, &model)?;
+    let head = cluster.reads(&model).readers()[0];
+    let _slow = cluster.strike(Fault::SlowStorage(0.02), &[head])?;
+    let before = cluster.reads(&model).bytes_by(head);
+    all_served(&loads)?;
+    let (reads, in_flight) = (cluster.reads(&model), 64 * (16 << 10));
+    assert!(cluster.nodes.iter().any(|node| node.log().contains("stole")));
+    assert_eq!(reads.only(|read| read.node != head).repeated_bytes(), 0, "healthy heads read twice");
+    assert!(reads.repeated_bytes() < in_flight, "{} bytes were read again", reads.repeated_bytes());
+    assert!(reads.bytes_by(head) - before < in_flight, "it read more than a head may have in flight");
     Ok(())
 }
 
