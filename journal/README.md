@@ -172,6 +172,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [middle-rate](middle-rate.md): Why more cores give a relay nothing, and what ready pages would gain.
 - [many-chunks](many-chunks.md): Taking 153,000 chunks off the main thread, and the stalls that the middle's last measurement showed.
 - [testing-the-data-path](testing-the-data-path.md): Faults found in several links and lending, and verdicts on changed checks.
+- [eight-failures-under-load](eight-failures-under-load.md): Eight tests that failed on a busy machine, and why.
 
 ## Making 55530738 trustworthy
 
