@@ -57,6 +57,8 @@ The five racks that then took over 31.0 s were all on one machine. The two runs 
 
 So the threshold lies between two cases that we measured, and is no more exact than that. A long ring with full links and many chunks may lose by it.
 Versions that are loaded in parts get no shortcuts.
+Nor does any ring but the outermost, since a site's exit would feed one as well as the next site. With the threshold at 48, a site of 4 racks beside one of 52 came last in 9 of 10 loads, and in 1 of 7 without shortcuts.
+That the exit was the cause is a guess, and a long ring inside a site now has its delays back.
 
 | rejected on paper | why |
 | --- | --- |

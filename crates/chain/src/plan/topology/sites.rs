@@ -19,7 +19,7 @@ pub fn upstreams<'a>(
     is_reader: impl Fn(Addr) -> bool,
 ) -> BTreeMap<Addr, Upstreams> {
     let mut rings = Rings { upstreams: BTreeMap::new(), is_reader };
-    rings.lay(domains.collect(), slice);
+    rings.lay(domains.collect(), slice, true);
     rings.upstreams
 }
 
@@ -49,7 +49,7 @@ struct Branch<'a> {
 
 impl<F: Fn(Addr) -> bool> Rings<F> {
     /// Joins the domains of one site in rings, and returns what is seen of them from outside.
-    fn lay<'a>(&mut self, domains: Vec<&'a Entry>, slice: &'a Part) -> Vec<Branch<'a>> {
+    fn lay<'a>(&mut self, domains: Vec<&'a Entry>, slice: &'a Part, is_outermost: bool) -> Vec<Branch<'a>> {
         let depth = domains.iter().map(|domain| closeness(domains[0], domain)).min().unwrap_or(0);
         let (mut branches, mut sites) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for domain in domains {
@@ -62,12 +62,13 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
                 }),
             }
         }
-        sites.into_values().for_each(|site| branches.extend(self.lay(site, slice)));
+        sites.into_values().for_each(|site| branches.extend(self.lay(site, slice, false)));
         let branches: BTreeMap<_, _> =
             branches.into_iter().map(|branch| (branch.gateway.addr, branch)).collect();
 
         let ring = Ring::new(branches.values().map(|branch| branch.gateway), slice);
-        let shortcuts = ring.shortcuts();
+        // A site's exit already feeds the next site, which would come last if it fed a shortcut too.
+        let shortcuts = if is_outermost { ring.shortcuts() } else { BTreeMap::new() };
         for (addr, Upstreams { mut primaries, standbys }) in ring.upstreams() {
             primaries.extend(shortcuts.get(&addr));
             let branches = &branches;
@@ -224,6 +225,13 @@ mod tests {
             }
         }
         assert!(primaries(&[""; LONG - 1]).iter().all(|from| from.len() == 1));
+    }
+
+    #[test]
+    fn only_the_outermost_ring_has_shortcuts() {
+        let with_two = |domains: &[&str]| primaries(domains).iter().filter(|from| from.len() > 1).count();
+        assert!(with_two(&["a"; 300]) > 290, "one site holds the whole fleet");
+        assert_eq!(with_two(&[&["a"; 300][..], &["b"; 4]].concat()), 2, "the gateways");
     }
 
     #[test]
