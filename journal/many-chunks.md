@@ -68,6 +68,20 @@ The likely cause is [its neighbour](receivers.md): a new agent takes its link to
 | 2e980d10 without `hoped` | 7.6, 6.8, 7.2 |
 
 In both slow runs the rack read hundreds of chunks from storage again, with no fault, and one log still showed the proof: the holder's link had "fallen".
-The rule stays, since it is what took a load beside a busy holder from 10.5 floors to 3.6, and we did not run those cases without it. The stall has no test.
+
+### The stall
+
+**Decision.** The hope stays, since it is what took a load beside a busy holder from 10.5 floors to 3.6. A chain now keeps its order when its seed is judged slow.
+
+**Wrong guess:** that the hope was taken for proof of a fall. The logs show that it only had the holder judged slow, because that had read storage faster than 8 cores can relay.
+A slow holder is no seed, and a ring with no seed was shuffled. That could put the follower first, behind the slow path, and the fall was then measured on that path.
+
+| in turn on 8 cores, 12 GB, at a load average of 22 to 32 | GB/s | a fall was proven |
+| --- | --- | --- |
+| shuffled | **2.2, 2.0, 2.4** | in each run |
+| in its order | 7.2, 7.1, 7.0 | in none |
+
+`a_chain_keeps_its_order_when_its_seed_is_judged_slow` tests the rule. The holder is still judged slow, wrongly, in four of four runs whose logs we read.
+And a chain that runs along such a path for another reason would still take it for a fallen link.
 
 Once, with 6b98aa71 at a load average of 100, the follower came first in the ring, behind the slow path. Neither load ended in 120 s, though the middle had a fast path to the holder.

@@ -84,7 +84,10 @@ impl<'a> Ring<'a> {
             !is_spare || room.checked_sub(1).map(|left| room = left).is_some()
         });
         // A chain that starts at a seed has a tail, where an arrival stalls nobody.
-        let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
+        // It keeps that order if the seed is judged slow, which may only be because its taker has hoped for too much.
+        let was_seed = |it: &&Entry| it.holds(slice) && !it.state.is_on_disk;
+        let has_tail = !ring.seeds.is_empty() || ring.partial.iter().any(was_seed);
+        let shuffle = |entry: &Entry| if has_tail { 0 } else { entry.lot() % SHUFFLE_MS };
         let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
         // Each class keeps together, so that most nodes get all their slices on one link.
         ring.places.sort_by_cached_key(|entry| (entry.state.part.key(), turn(entry), entry.addr));
@@ -227,5 +230,23 @@ impl<'a> Ring<'a> {
         }
         standbys.dedup();
         Upstreams { primaries, standbys }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Want, plan::roster::Roster};
+
+    #[test]
+    fn a_chain_keeps_its_order_when_its_seed_is_judged_slow() {
+        let order = |health| {
+            let (mut roster, _) = Roster::of_early_loaders(&[1000, 0, 0, 0, 0, 0, 0]);
+            let seed = roster.entries.values_mut().next().unwrap();
+            (seed.state.want, seed.state.since, seed.health) = (Want::Nothing, None, health);
+            let ring = Ring::new(roster.entries.values(), &Part::WHOLE);
+            (ring.seeds.len(), Vec::from_iter(ring.places.iter().map(|entry| entry.addr.port())))
+        };
+        assert_eq!([Health::Good, Health::Slow].map(order), [1, 0].map(|seeds| (seeds, (1..7).collect())));
     }
 }
