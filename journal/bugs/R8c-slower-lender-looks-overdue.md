@@ -13,5 +13,5 @@ A lender of which neither is known, or that has begun to load, is waited for. [T
 
 **Test.** `a_slower_lender_behind_a_deep_queue_is_waited_for`, `a_lender_that_was_always_slow_is_waited_for` and `a_lender_that_was_always_slow_is_not_drowned_in_ballast`. All three fail without the fix.
 
-**Cost.** The protocol gains `Plan::lender_peaks`. If a lender of another domain, or one that has never carried anything, collapses during its first read, only a planner's verdict or a hedge ends the wait.
+**Cost.** The protocol gains `Plan::lender_peaks`. If a lender of another domain, or one that has never carried anything, collapses during its first read, only a planner's verdict or a hedge ends the wait ([P6i](P6i-collapsed-lender-with-no-past.md)).
 A lender's traffic for other versions, or a way to storage that was always slower than its link, must still fit within the factor of twenty.

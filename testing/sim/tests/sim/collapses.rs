@@ -188,6 +188,20 @@ fn a_collapsed_lender_of_large_chunks_behind_a_deep_queue_is_never_waited_for() 
     in_every_round(32, || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
 }
 
+/// After a mass restart no link has carried anything. A chunk takes over a minute on this one.
+#[test]
+fn a_collapsed_lender_that_has_never_carried_anything_is_not_waited_for() {
+    let mut scenario = fleet(&[6], 4096, true).at(0.0, for_good(Who::Host(4), Fault::Slow(1.0 / 400.0)));
+    scenario.models[0].bytes = 48 << 20;
+    scenario.fleet.storage_per_node = scenario.fleet.link / 10.0;
+    scenario.starved *= 5;
+    let alone = scenario.models[0].bytes as f64 / scenario.fleet.storage_per_node;
+    let took = play(scenario.at(2.0, load(1))).iter().map(|it| it.slowest(false)).fold(0.0, f64::max);
+    known_bug("P6i", "held up", || {
+        assert!(took <= alone + 10.0, "held up: {took:.1} s, for {alone:.1} alone")
+    });
+}
+
 /// The index's lines outlast a load.
 #[test]
 fn a_queue_that_has_gone_does_not_excuse_a_mates_later_silence() {
