@@ -1,6 +1,7 @@
 """The text of docs/benchmarks.md, from its opening in page.md and the saved runs."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 # What `scripts/reproduce` plays, in the page's order. After a colon comes a yardstick.
@@ -16,16 +17,43 @@ YARDSTICKS = {
 }
 # Other work on this share of the cores makes a run's times doubtful.
 BUSY = 0.1
+TARGET = "half-a-minute-2000"
 REGION_LIMITS = {"over_floor": "time", "storage_copies": "copies", "agent_cores": "planner's cores"}
 
 
 def text(runs):
     parts = [Path(__file__).with_suffix(".md").read_text()]
+    targets = [run for run in runs if run["name"].startswith(TARGET)]
+    runs = [run for run in runs if run not in targets]
+    parts += target_section(targets) if targets else []
     regions = [run for run in runs if "median_floor" in run["figures"]]
     runs = [run for run in runs if run not in regions]
     parts += section("On one machine", [run for run in runs if run["machines"] == 1], ROWS)
     parts += section("On separate machines", [run for run in runs if run["machines"] > 1], [])
     return "\n".join([*parts, *(region_section(regions) if regions else [])])
+
+
+def target_section(runs: list[dict]) -> Iterator[str]:
+    """The commit that was measured last, beside the earlier releases that took turns with it."""
+    last = next(run for run in reversed(runs) if run["name"] == TARGET)
+    yield "## 2,000 cold servers\n"
+    yield Path(__file__).with_name("page_target.md").read_text()
+    yield f"Commit {last['commit']}, on {last['machines']} machines, with {last['hardware']}.\n"
+    rows = defaultdict(list)
+    for run in runs:
+        if run["commit"] == last["commit"] or run["name"] != TARGET:
+            rows[run["phase"], run["name"].partition(":")[2]].append(run)
+    lines = ["| phase | slowest | limit | median | copies | coordinator's cores | |"]
+    lines.append("| --- | --- |" + " --: |" * 4 + " --- |")
+    for (phase, release), row in rows.items():
+        # The waits of those that ended would flatter a run in which others did not.
+        times = ", ".join("unfinished" if it["problems"] else number(it["figures"]["serving"]) for it in row)
+        late = sum(bool(it["problems"]) or "serving" in it["missed"] for it in row)
+        cells = [phase + f", {release}" * bool(release), times, number(row[0]["limits"]["serving"])]
+        cells += [number(worst(row, key)) for key in ("serving_median", "storage_copies", "agent_cores")]
+        cells.append(f"**missed** in {late} of {len(row)}" if late else "")
+        lines.append(f"| {' | '.join(cells)} |")
+    yield "\n".join(lines) + "\n"
 
 
 def region_section(runs):
