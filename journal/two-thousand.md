@@ -68,3 +68,18 @@ That the exit was the cause is a guess, and a long ring inside a site now has it
 
 **Wrong guess:** that storage idles from 3 to 6 s. Its log dates a request by the last write to the socket, and the burst before had filled those. Storage is full from 2.4 s on.
 Those 2.4 s are elections and the large manifest, which is not scaled down, and alone takes 0.7 s to read.
+
+## etcd in a cold start
+
+We then played [the region](region.md) on the same 58 machines, with one member of etcd where its first runs had three. These are single runs, on seed 2.
+
+| 2,400 blank agents, one member of etcd | slowest, s | copies | fleet coordinators at the end |
+| --- | --: | --: | --: |
+| 0.3.0 | 649 loads unfinished at 150 | 1.55 | 30 |
+| 2b05d694, on other machines | 91.0 | 1.18 | 60 |
+| 38cfd17e | 106.3 | 1.02 | 1 |
+
+A leader of etcd that is a second behind with its writes refuses renewals. Each agent then ended its session and registered again, every 3 s, which kept etcd behind for 48 s. Leases ran out, ranks changed, and coordinators with them.
+An agent now keeps its session through that one error. And where every agent of a new fleet tried to write its first record within 2 s, a large fleet now spreads that over a minute. We did not measure the two apart.
+
+That ended the loop, **but not the miss.** In that run etcd answered almost nobody for 4 s. Most agents then read manifests from storage, 130 MB of them, which at this scale took it half a minute. That stampede is not traced.
