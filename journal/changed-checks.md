@@ -698,3 +698,8 @@ These were read at d27d0524, and not run. **Four kinds are still weaker.**
 | `test_a_brief_read_of_a_part_…` | **Still allows** an eviction, if the part then reaches the disk. |
 | The simulator's room, "can never fit" and lender | **Still looser.** `room.rs` is unchanged, and the lender learns of a borrower's failing storage too soon. |
 | [Five tests that set trials aside](#tests-that-set-a-trial-aside) | **Four remain.** `one_that_is_overtaken_…` has gone. |
+
+## A slow head, on each side of a twentieth (4383c703)
+
+Reviewed by someone who did not write it. The test demanded one read while a head's storage ran at a fiftieth, which promise 5 calls a failure, and which agents now detect.
+One read is now demanded at 0.06, and the limit on reads begun stays at a fiftieth. **As strict as the promise allows.** Its author did not see the new test fail.
