@@ -81,6 +81,9 @@ A slow holder is no seed, and a ring with no seed was shuffled. That could put t
 | shuffled | **2.2, 2.0, 2.4** | in each run |
 | in its order | 7.2, 7.1, 7.0 | in none |
 
+Four earlier runs with the fix gave 6.1 to 7.1. **Four later ones, of ffbd8e81, gave 3.8, 2.6, 2.5 and 3.1,** with no fall and 98 to 99% forwarded. Builds were running beside them, and there was no control, so the cause is not known.
+A repeat at a load average of 130 gave no result in 75 s.
+
 `a_chain_keeps_its_order_when_its_seed_is_judged_slow` tests the rule. The holder is still judged slow, wrongly, in four of four runs whose logs we read.
 And a chain that runs along such a path for another reason would still take it for a fallen link.
 
