@@ -28,3 +28,16 @@ At 1a529e33, 400 servers with faults served after 87.0 s in one run. That seed h
 | 11 | [N9](bugs/N9-slow-reader-in-a-large-rack.md), now partly fixed. |
 | 6 | [P6](bugs/P6-collapsed-loader.md). In 80 more trials, three took 10.0 to 10.7 s, all behind queues of 1 or 4 s. The healthy mate was judged slow too, and in two the collapsed one had left its planner. Where the logs were read to the end, the fall was proven after 11 s. |
 | 13 | Probably [P13](bugs/P13-flooded-link.md), whose tail reaches 42 s. It did not recur in 32 trials, of which the slowest took 31 s, so this one was not traced. |
+
+## The run for 0.4.0
+
+At 95648890, with a new seed, eleven fleets at once and nothing else running. It made 3,253 faults. No reader got a wrong byte, no tier passed its cap, and no breach of promise 5 was shown.
+One stretch waited for `gc` to hash files, which it no longer does. It was mended and run by itself, beside other work.
+
+| promise | what it saw | what it was |
+| --- | --- | --- |
+| 6 | A collapsed loader held a healthy node for 10.3 s, against 10. | Like [P6](bugs/P6-collapsed-loader.md). Its logs were not read. |
+| 6 | After a planner froze, its rack was held for 13.2 s. | The rack had a new planner and had asked storage for everything within 3 s. One node then probed storage, as after a hung read, and was the first to finish, 13 s later. That fits TCP's backoff, and is then [P23](bugs/P23-slow-reader-of-storage.md). No packets were captured. |
+| 13 | A flooded load took 54.4 s, against 40. | Probably [P13](bugs/P13-flooded-link.md). Not traced. |
+| absent nodes are named | Twice one was not. | Both cases are in the known issues. |
+| 41, 75 | Exit 73 for what a version's own pin keeps, which the checker now calls inconclusive. | A breach all the same: [D6d](bugs/D6d-risen-files-do-not-return.md). |

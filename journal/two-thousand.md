@@ -83,3 +83,16 @@ A leader of etcd that is a second behind with its writes refuses renewals. Each 
 An agent now keeps its session through that one error. And where every agent of a new fleet tried to write its first record within 2 s, a large fleet now spreads that over a minute. We did not measure the two apart.
 
 That ended the loop, **but not the miss.** In that run etcd answered almost nobody for 4 s. Most agents then read manifests from storage, 130 MB of them, which at this scale took it half a minute. That stampede is not traced.
+
+## The last runs
+
+[The benchmarks](../docs/benchmarks.md#2000-cold-servers) have them: 38cfd17e in turn with 0.3.0, with three members of etcd. **The target is missed:** no run together kept 27.5 s, though three came within 1.1 s.
+
+- After two rounds one machine was 90 to 95% busy in every phase, and its own servers were the slowest. We stopped the third round unread, left that machine out, and played three more. All five rounds are on the page.
+- An overloaded machine now delays only its own servers. In the two worst phases of the last three rounds, 34.1 and 43.1 s, the next machine's slowest took 28.5 and 27.4 s. Under 0.3.0 it delays everyone.
+- The coordinator needs up to 0.60 cores, for a goal of a half.
+- In one run with no fault injected, racks read 0.14% of the bytes twice. One machine's agents reported it, and none logged a proof of failure. We did not trace it.
+- The region took 66.4, 62.3 and 65.8 s, and 0.3.0 took 60.8, 62.6 and 99.6. In our first, storage gave a third of its rate for 5 s, perhaps while adapters took turns, and 262 verdicts were passed, against 2.
+
+**What is left.** About 1.3 s pass before the first large read, headers take storage about 0.7 s, and the last chunk needs 1 to 3 s to reach everyone.
+Ending the large model before the rare one would hide that tail. The rare one's lenders would first have to fill storage by themselves, and they read one chunk a request.

@@ -57,7 +57,7 @@ def target_section(runs: list[dict]) -> Iterator[str]:
 
 
 def region_section(runs):
-    """A line for each run of the commit that was measured last, since they differ so much."""
+    """A line for each run of the commit that was measured last, and of an earlier release."""
     last = runs[-1]
     yield "## A region comes back\n"
     yield Path(__file__).with_name("page_region.md").read_text()
@@ -66,7 +66,7 @@ def region_section(runs):
         "| scenario | slowest | limit | floor | median | its floor | copies | planner's cores | etcd's | |"
     ]
     lines.append("| --- |" + " --: |" * 8 + " --- |")
-    for run in (run for run in runs if run["commit"] == last["commit"]):
+    for run in (run for run in runs if run["commit"] == last["commit"] or ":" in run["name"]):
         figures = run["figures"]
         # The waits of those that ended would flatter a run in which others did not.
         slowest, median = (None if run["problems"] else figures[key] for key in ("slowest", "median"))
