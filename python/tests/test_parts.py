@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy
@@ -219,6 +220,45 @@ def test_a_write_to_one_tensor_does_not_reach_the_next(node: Agent, monkeypatch:
     with node.open(tensors=["scale"]) as part:
         part.tensor("scale")[0] *= 2
         assert part.tensor("scale")[0] == 1.5, "it has the earlier write"
+
+
+@pytest.mark.parametrize("unmaps_the_destination", [True, False], ids=["linux-5.10", "linux-5.4"])
+def test_tensors_keep_their_bytes_where_the_kernel_cannot_map_a_file_twice(
+    tmp_path: Path, unmaps_the_destination: bool
+) -> None:
+    # Too large for the allocator's heap, so that each copy gets a mapping of its own.
+    program = f"""
+import ctypes, errno, sys
+from chainload import _ranges
+size, real = 40 << 20, _ranges._call
+def as_an_old_kernel(name, memory, *rest):
+    if name != "mremap" or not rest[1] & 4:
+        return real(name, memory, *rest)
+    if rest[1] & 2 and {unmaps_the_destination}:
+        ctypes.CDLL(None).munmap(ctypes.c_void_p(rest[2]), ctypes.c_size_t(rest[0]))
+    raise OSError(errno.EINVAL, "")
+_ranges._call = as_an_old_kernel
+with open(sys.argv[1], "w+b") as file:
+    file.write(b"".join(bytes([it]) * size for it in range(1, 4)))
+    file.flush()
+    sparse = _ranges.Sparse(file.fileno(), "w", [(0, 3 * size)])
+tensors = [sparse.read_apart(it * size + 64, (it + 1) * size) for it in range(3)]
+print([set(it[::4096]) for it in tensors])
+"""
+    ended = subprocess.run([sys.executable, "-c", program, tmp_path / "w"], capture_output=True, text=True)
+    assert (ended.returncode, ended.stdout) == (0, "[{1}, {2}, {3}]\n"), ended.stderr
+
+
+def test_a_tensors_addresses_last_just_as_long_as_it_does(tmp_path: Path) -> None:
+    def count_mappings() -> int:
+        return Path("/proc/self/maps").read_text().count(str(tmp_path))
+
+    (tmp_path / "w").write_bytes(bytes(range(256)) * 64)
+    with (tmp_path / "w").open("rb") as file:
+        tensor = Sparse(file.fileno(), "w", [(0, 1 << 14)]).read_apart(4097, 4100)[1:]
+    assert (bytes(tensor), count_mappings() <= 1) == (b"\2\3", True)
+    del tensor
+    assert count_mappings() == 0
 
 
 def test_more_ranges_than_the_kernel_maps_are_refused(node: Agent, monkeypatch: pytest.MonkeyPatch) -> None:

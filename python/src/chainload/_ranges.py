@@ -4,6 +4,7 @@ import ctypes
 import errno
 import mmap
 import os
+import weakref
 from bisect import bisect_right
 from collections.abc import Iterable
 
@@ -14,7 +15,9 @@ Range = tuple[int, int]
 
 # As on x86-64 and Arm. Python's `mmap` lacks them.
 PROT_NONE, MAP_FIXED, MAP_NORESERVE = 0, 0x10, 0x4000
-MREMAP_MAYMOVE, MREMAP_FIXED, MREMAP_DONTUNMAP = 1, 2, 4
+MREMAP_MAYMOVE, MREMAP_DONTUNMAP = 1, 4
+
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Sparse:
@@ -48,14 +51,17 @@ class Sparse:
     def read_apart(self, start: int, end: int) -> memoryview:
         """The same bytes at addresses of their own, so that a write to them reaches no other caller."""
         shared, skipped = self.read(start, end), start % mmap.PAGESIZE
-        own = zeros(skipped + len(shared))
-        how = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP
+        pages = self.addresses[start - skipped : end]
         try:
-            _call("mremap", self.addresses[start - skipped : end], len(own), how, _address_of(own))
+            # The kernel chooses the place. One that we named would be unmapped even if the call failed.
+            address = _call("mremap", pages, len(pages), MREMAP_MAYMOVE | MREMAP_DONTUNMAP, 0)
         except OSError:
             # Before Linux 5.13, only a descriptor could map a file again.
             return memoryview(bytearray(shared))
-        return own[skipped:]
+        own = (ctypes.c_char * len(pages)).from_address(address)
+        unmap = weakref.finalize(own, _libc.munmap, ctypes.c_void_p(address), ctypes.c_size_t(len(pages)))
+        unmap.atexit = False
+        return memoryview(own).cast("B")[skipped:]
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:
@@ -91,8 +97,9 @@ def _address_of(memory: memoryview) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(memory))
 
 
-def _call(name: str, memory: memoryview, *rest: int) -> None:
-    function = ctypes.CDLL(None, use_errno=True)[name]
-    function.restype = ctypes.c_int  # An address ends in zeros, and so never looks like -1.
-    if function(*map(ctypes.c_long, [_address_of(memory), len(memory), *rest])) == -1:
+def _call(name: str, memory: memoryview, *rest: int) -> int:
+    function = _libc[name]
+    function.restype = ctypes.c_int if name == "mprotect" else ctypes.c_ssize_t
+    if (result := int(function(*map(ctypes.c_long, [_address_of(memory), len(memory), *rest])))) == -1:
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+    return result

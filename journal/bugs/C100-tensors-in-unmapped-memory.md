@@ -1,0 +1,15 @@
+# C100. PyTorch's tensors are wrong on Linux 5.7 to 5.12
+Status: fixed
+
+**Found by** a separate test of 0.4.0.
+
+**How it showed.** On Debian's Linux 5.10, `open(tensors=…)` gave four tensors of four with wrong values and no error, or the reader crashed.
+
+**Cause.** `read_apart` mapped a tensor's pages again over addresses that it had reserved. Those kernels unmap the destination before they refuse a file's mapping.
+The copy that stood in for the mapping took that hole, and freeing the reservation unmapped the copy.
+
+**Fix.** The kernel chooses the new addresses, so a call that fails changes nothing.
+
+**Test.** `test_tensors_keep_their_bytes_where_the_kernel_cannot_map_a_file_twice` imitates both kinds of old kernel. It has not been run on a real 5.10.
+
+**Cost.** None.
