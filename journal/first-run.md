@@ -31,7 +31,7 @@ finds no agent starts one, and any such agent deletes its user's abandoned folde
 | A cache with only our model, and `HF_HUB_OFFLINE=1` | An earlier attempt built this. It breaks any program that fetches a second model. |
 | Links in the user's own cache | Programs outside `run` would read them with no lease, and they dangle after an eviction. |
 | A proxy as `HF_ENDPOINT`, which fixes the branch | It is the only way to hold `main` still while online. But the user's token and every upload would pass through us, and clients look for a commit's files in the cache anyway. |
-| **A view: links to our files, and to all else in the user's cache** | Chosen. The client stays online, and only the commit that we have leads to us. |
+| **A view: links to our files, and to all else in the user's cache** | Chosen for 0.4.0, and [since replaced](loading-by-name.md). The client stays online, and only the commit that we have leads to us. |
 
 The price is that a branch which has moved gives the code its newer commit, as it would without us. The view lies inside the user's cache, so that what the command downloads can be moved there by `rename`.
 

@@ -1,6 +1,6 @@
 # Sourced by scripts/test: its stages, and what runs them side by side.
 
-checks=(lints rust sweeps upgrade python checker vllm)
+checks=(lints rust sweeps upgrade python hub_clients checker vllm)
 sweeps='test(a_thousand_random_fleets)'
 
 stage_build() {
@@ -16,7 +16,8 @@ stage_lints() {
     cargo fmt --all --check
     ruff format --no-cache --check python testing
     ruff check --no-cache python testing
-    ruff check --no-cache --config python/pyproject.toml scripts/links
+    ruff format --no-cache --check --config python/pyproject.toml crates/cli/hook
+    ruff check --no-cache --config python/pyproject.toml scripts/links crates/cli/hook
     (cd python && nice -n 19 mypy --cache-dir "$target/mypy")
     (cd testing/machines && nice -n 19 mypy --cache-dir "$target/mypy-machines")
     scripts/licences
@@ -41,6 +42,15 @@ stage_upgrade() {
 stage_python() {
     (cd python && pytest -p no:cacheprovider --numprocesses auto --maxprocesses 8 --dist worksteal --durations 5)
     (cd testing/machines && pytest -p no:cacheprovider --timeout 120)
+}
+
+# The clients' Python lacks our package, as a user's may. The older ones lie in a folder of their own, for PYTHONPATH.
+stage_hub_clients() {
+    local clients=$target/hub-clients lists=python/tests/hub_clients
+    [[ -x $clients/bin/pip ]] || python3 -m venv "$clients"
+    "$clients/bin/pip" install --quiet --requirement $lists/new.txt
+    "$clients/bin/pip" install --quiet --no-deps --upgrade --target "$clients/old" --requirement $lists/old.txt
+    cd python && CHAINLOAD_TEST_HUB_CLIENTS=$clients pytest -p no:cacheprovider --numprocesses 4 tests/hub_clients
 }
 
 stage_checker() {

@@ -34,10 +34,12 @@ class Hub:
         if (left := self.limited_until - time.monotonic()) > 0:
             return 429, {"RateLimit": f'"resolvers";r=0;t={int(left) + 1}'}, b""
         url = urlsplit(exchange.path)
-        api = re.fullmatch(r"/api/models/(\w+/\w+)/(revision|tree)/([^/]+)()", url.path)
-        route = api or re.fullmatch(r"/(\w+/\w+)/(resolve)/([^/]+)/(.+)", url.path)
+        # Data sets share the models' names here.
+        place = re.sub(r"^/api/\w+/\w+/\w+$", r"\g<0>/revision/main", url.path.removeprefix("/datasets"))
+        api = re.fullmatch(r"/api/(?:models|datasets)/(\w+/\w+)/(revision|tree|paths-info)/([^/]+)()", place)
+        route = api or re.fullmatch(r"/(\w+/\w+)/(resolve)/([^/]+)/(.+)", place)
         if not route:
-            return 404, {}, b""
+            return 404, {"X-Error-Code": "EntryNotFound"} if "/tree/" in place else {}, b""
         repo, verb, revision, path = map(unquote, route.groups())
         if repo in self.renamed:
             return 307, {"Location": exchange.path.replace(repo, self.renamed[repo], 1)}, b""
@@ -55,6 +57,9 @@ class Hub:
             return 200, {}, {"id": repo, "sha": commit, "siblings": [{"rfilename": name} for name in files]}
         if verb == "tree":
             return self.page(url, files)
+        if verb == "paths-info":
+            asked = parse_qs(exchange.body.decode()).get("paths", ())
+            return self.page(url, {name: it for name, it in files.items() if name in asked})
         if repo in self.gated and not self.tokens.get(token):
             return 403 if token else 401, {"X-Error-Code": "GatedRepo"}, b""
         if (content := files.get(path)) is None:

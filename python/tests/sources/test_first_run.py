@@ -15,7 +15,7 @@ from typing import Any
 
 import pytest
 from checks import NO_SUCH_VERSION, assert_fails, checkpoint, read_folder, size
-from conftest import BINARY, Cluster, require, wait_until
+from conftest import BINARY, Cluster, wait_until
 from hub import Hub
 from test_hub import hub as hub
 
@@ -177,34 +177,11 @@ def test_the_next_run_clears_what_kills_have_left(hub: Hub, machine: Machine) ->
     words = machine.run(URL, "--keep-warm=0", "--", *FINGERPRINT[:2], "echo {};" + FINGERPRINT[2])
     assert words.splitlines()[1] == fingerprint(files)
     wait_until(lambda: not machine.agents())
-    assert not home_of(words).exists() and not any(machine.cache.iterdir())
+    assert not home_of(words).exists() and not machine.cache.exists()
     # A kill just after a copy is entered leaves it published, as a second place of the version.
     copies = [it.relative_to(machine.store) for it in machine.store.glob("chainload-uploads/org/llama/*")]
     listed = subprocess.check_output([BINARY, "versions", "--store", machine.store, "--json"], text=True)
     assert all(json.dumps(str(it)) in listed for it in copies)
-
-
-def test_a_view_from_before_a_reboot_is_closed_unless_its_disk_may_be_shared(
-    hub: Hub, machine: Machine
-) -> None:
-    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
-    hub.push("org/llama", checkpoint())
-    (boot := machine.home / "boot").write_text("earlier")
-    script = f'mount --bind {boot} /proc/sys/kernel/random/boot_id && exec "$@"'
-    words = [BINARY, "run", URL, "--", "sh", "-c", 'echo saved | tee "$HF_HUB_CACHE/notes"; cat']
-    machine.run(URL, "--", "true")
-    with subprocess.Popen(
-        ["unshare", "--mount", "sh", "-c", script, "-", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    ) as run:
-        assert run.stdout and run.stdout.readline()
-        wait_until((next(machine.cache.iterdir()) / "notes").exists)
-        for blow in signal.SIGSTOP, signal.SIGKILL:
-            machine.kill(set(machine.processes()) - set(machine.agents()), blow)
-    wait_until(lambda: list(machine.processes()) == machine.agents())
-    machine.run(URL, "--", "true")
-    kind = subprocess.check_output(["stat", "-f", "-c", "%T", machine.cache], text=True).strip()
-    is_own = kind in ["ext2/ext3", "xfs", "btrfs", "zfs", "f2fs", "overlayfs"]
-    assert (os.listdir(machine.cache) == ["notes"]) == is_own
 
 
 def test_a_run_restarts_its_agent_if_that_is_killed(hub: Hub, machine: Machine) -> None:
@@ -217,102 +194,6 @@ def test_a_run_restarts_its_agent_if_that_is_killed(hub: Hub, machine: Machine) 
     assert output_of(run) == fingerprint(files)
 
 
-def test_unchanged_code_gets_our_copy_and_the_users_cache_stays_as_it_is(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", files := checkpoint())
-    hub.private.add("org/llama")
-    machine.cache.mkdir(parents=True)
-    machine.cache.with_name("token").write_text(os.environ.pop("HF_TOKEN"))
-    folder = machine.run(URL, "--", "sh", "-c", "realpath {}")
-    before = sent(hub)
-    for options in "", "local_files_only=True":
-        found = machine.python(f"""import os
-print(os.path.realpath(hf_hub_download("org/llama", "model.safetensors", {options})))
-print(os.path.realpath(snapshot_download("org/llama", {options}) + "/original/100% é.pth"))""")
-        assert found.splitlines() == [f"{folder}/model.safetensors", f"{folder}/original/100% é.pth"]
-    assert sent(hub) == before <= size(files) + PROBE_BYTES
-    assert not any(machine.cache.iterdir())
-
-
-def test_other_models_and_revisions_are_as_without_us(hub: Hub, machine: Machine) -> None:
-    sources = {("llama", "main"): checkpoint(), ("llama", "old"): checkpoint()}
-    sources |= {("llama", "new"): checkpoint(), ("kept", "main"): checkpoint()}
-    sources |= {("draft", "main"): checkpoint()}
-    for (name, branch), files in sources.items():
-        hub.push(f"org/{name}", files, branch)
-
-    def weights(name: str, branch: str, options: str = "") -> str:
-        found = f"snapshot_download('org/{name}', revision='{branch}', {options}) + '/model.safetensors'"
-        return f"import hashlib; print(hashlib.sha256(open({found}, 'rb').read()).hexdigest() + '  -')\n"
-
-    def without_us(code: str) -> list[str]:
-        words = [sys.executable, "-c", f"from huggingface_hub import *\n{code}"]
-        return subprocess.check_output(words, text=True).splitlines()
-
-    without_us(weights("kept", "main") + weights("llama", "old"))
-    everything = "".join(weights(*it) for it in sources)
-    assert machine.python(everything).splitlines() == [*map(fingerprint, sources.values())]
-    assert sent(hub) <= sum(map(size, sources.values())) + PROBE_BYTES
-    ours = sources.pop(("llama", "main"))
-    offline = "".join(weights(*it, "local_files_only=True") for it in sources)
-    assert without_us(offline) == [*map(fingerprint, sources.values())]
-    assert without_us("from huggingface_hub import scan_cache_dir as s; print(s().warnings)") == ["[]"]
-
-    hub.push("org/llama", newer := checkpoint())
-    assert machine.python(weights("llama", "main")) == fingerprint(newer)
-    assert machine.python(weights("llama", "main", "local_files_only=True")) == fingerprint(ours)
-    assert without_us(weights("llama", "main", "local_files_only=True")) == [fingerprint(newer)]
-
-
-def by_name(code: str) -> list[str]:
-    return [sys.executable, "-uc", f"from huggingface_hub import *\n{code}"]
-
-
-def own_main() -> bytes:
-    """The weights that the user has offline, outside any view."""
-    found = "hf_hub_download('org/llama', 'model.safetensors', local_files_only=True)"
-    return Path(subprocess.check_output(by_name(f"print({found})"), text=True).strip()).read_bytes()
-
-
-def test_a_prune_in_the_view_spares_the_users_own_branch(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", checkpoint())
-    machine.run(URL, "--", "true")
-    hub.push("org/llama", newer := checkpoint())
-    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
-    machine.run(URL, "--", sys.executable, "-m", "huggingface_hub.cli.hf", "cache", "prune", "--yes")
-    assert own_main() == newer["model.safetensors"]
-    assert os.listdir(machine.cache / "models--org--llama/refs") == ["main"]
-
-
-def test_a_long_command_does_not_set_the_users_branch_back(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", checkpoint())
-    machine.run(URL, "--", "true")
-    hub.push("org/llama", checkpoint())
-    run = machine.start(URL, "--", *by_name("print(snapshot_download('org/llama')); open(0).read()"))
-    assert run.stdout and run.stdout.readline()
-    hub.push("org/llama", newest := checkpoint())
-    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
-    output_of(run)
-    assert own_main() == newest["model.safetensors"]
-
-
-def test_a_snapshot_of_the_users_with_no_blobs_can_be_added_to(hub: Hub, machine: Machine) -> None:
-    commit = hub.push("org/llama", {"old": b"old"})
-    hub.push("org/llama", checkpoint())
-    (machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
-    assert (
-        machine.python(f"print(open(hf_hub_download('org/llama', 'old', revision='{commit}')).read())")
-        == "old"
-    )
-
-
-def test_what_the_command_saves_in_the_view_is_kept(hub: Hub, machine: Machine) -> None:
-    commit = hub.push("org/llama", checkpoint())
-    files = ["notes", "converted/refs/weights", f"models--org--llama/snapshots/{commit}/adapter.pt"]
-    script = 'cd "$HF_HUB_CACHE" && mkdir -p converted/refs && echo saved | tee "$@"'
-    machine.run(URL, "--", "sh", "-c", script, "sh", *files)
-    assert read_folder(machine.cache) == dict.fromkeys(files, b"saved\n")
-
-
 def test_a_later_run_does_not_start_without_the_files_that_it_asks_for(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", {"q4": b"small", "q8": b"large"})
     assert machine.run(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q4") == "q4"
@@ -322,20 +203,6 @@ def test_a_later_run_does_not_start_without_the_files_that_it_asks_for(hub: Hub,
     words = ["publish", URL, "--upload", "--name=org/llama", "--include=q8", f"--store={machine.store}"]
     subprocess.run([BINARY, *words], check=True)
     assert machine.run(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q8") == "q8"
-
-
-@pytest.mark.parametrize("flags", [[], ["--upload"]])
-def test_a_fleets_readers_get_a_view_too(hub: Hub, machine: Machine, cluster: Cluster, flags: Any) -> None:
-    commit = hub.push("org/llama", checkpoint())
-    cluster.index(URL, *flags)
-    words = [
-        "sh",
-        "-c",
-        "cd $HF_HUB_CACHE/models--org--llama; cmp {}/config.json */*/config.json && ls snap*",
-    ]
-    socket = f"--socket={cluster.add_agent().socket}"
-    assert machine.run(URL, socket, "--", *words) == commit
-    assert machine.run(f"{URL}@{commit}", socket, "--", *words) == commit
 
 
 def test_a_fleet_gets_one_version_from_one_download(hub: Hub, machine: Machine, cluster: Cluster) -> None:

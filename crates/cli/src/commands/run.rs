@@ -5,7 +5,7 @@ mod compile_cache;
 mod early;
 pub mod first_use;
 mod held;
-mod hub_view;
+mod hub_hook;
 mod messages;
 mod node;
 mod on_change;
@@ -30,7 +30,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use self::{
     compile_cache::CompileCaches,
     held::{Held, Leases, Release},
-    hub_view::{HubView, Snapshot},
+    hub_hook::Snapshot,
     messages::{detail, explain},
     node::Node,
     on_change::OnChange,
@@ -192,8 +192,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());
-    let view = hub_view(&versions, &commits, &leases);
-    command.envs(view.iter().flat_map(HubView::variables));
+    load_by_name(&mut command, &versions, &commits, &leases);
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(|| Release::listen(&leases[0])).transpose()?;
     release.iter().try_for_each(|it| hand_down(&it.shelf))?;
@@ -249,15 +248,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, release, view, _agent: node.into_own_agent() },
+        Held { leases, release, _agent: node.into_own_agent() },
         awaited,
         time_left(),
         beside,
     ))
 }
 
-/// The command can do without one, so trouble is only a warning.
-fn hub_view(versions: &[Labelled], commits: &[Option<String>], leases: &[Lease]) -> Option<HubView> {
+/// The command can do without, so trouble is only a warning.
+fn load_by_name(command: &mut Command, versions: &[Labelled], commits: &[Option<String>], leases: &[Lease]) {
     let warn = |cause: &dyn std::fmt::Display| {
         output::note(format_args!(
             "warning: code that loads the model by its name will download it again: {cause}"
@@ -273,8 +272,11 @@ fn hub_view(versions: &[Labelled], commits: &[Option<String>], leases: &[Lease])
             (None, _) => {}
         }
     }
-    snapshots.first()?;
-    HubView::open(&snapshots).inspect_err(|error| warn(&format!("cannot link it into a cache: {error}"))).ok()
+    if !snapshots.is_empty()
+        && let Err(error) = hub_hook::apply(command, &snapshots)
+    {
+        warn(&format!("cannot write the hook for the hub's client: {error:#}"));
+    }
 }
 
 /// What `--only` asks for. A tag could move between one server's load and the next, and leave a replica with a mix.

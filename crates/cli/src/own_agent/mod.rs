@@ -146,7 +146,7 @@ impl Drop for OwnAgent {
     }
 }
 
-fn users_folder() -> anyhow::Result<PathBuf> {
+pub fn users_folder() -> anyhow::Result<PathBuf> {
     let chosen = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
     let cache = chosen.or_else(|| Some(env::home_dir()?.join(".cache")));
     let folder = cache.context("there is no home folder for models; set XDG_CACHE_HOME")?.join("chainload");

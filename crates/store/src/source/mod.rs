@@ -23,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{Response, StatusCode};
 use url::Url;
 
-pub use self::{claim::Claimed, oci::tree, token::place as path_in_variable};
+pub use self::{claim::Claimed, oci::tree};
 use self::{
     hub::HubFile,
     oci::{layer::Layer, repository::Logins},

@@ -18,7 +18,7 @@ use chainload_paths::unguessable;
 use parking_lot::Mutex;
 use rustix::{fs::statfs, io::Errno};
 
-use super::{hub_view::HubView, supervisor::keeper::changes};
+use super::supervisor::keeper::changes;
 use crate::own_agent::OwnAgent;
 
 /// So that a flood holds up no signal.
@@ -30,8 +30,6 @@ pub struct Held {
     pub leases: Leases,
     /// While there is one, the command has the first lease only on a shelf, and may end it.
     pub release: Option<Release>,
-    /// The keeper closes it.
-    pub view: Option<HubView>,
     /// Dropped after the leases, which would keep it.
     pub _agent: Option<OwnAgent>,
 }

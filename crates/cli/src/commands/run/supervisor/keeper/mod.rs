@@ -12,7 +12,6 @@ mod kept;
 pub mod process;
 
 use std::{
-    ffi::OsString,
     io::{self, ErrorKind},
     os::{
         fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
@@ -56,8 +55,6 @@ struct Orders {
     leases: Vec<(RawFd, CheckOrder, Option<RawFd>)>,
     changes: RawFd,
     release: Option<([RawFd; 2], String)>,
-    /// The lock and the path of a view of the hub's cache.
-    view: Option<(RawFd, OsString)>,
 }
 
 pub struct Keeper {
@@ -98,17 +95,13 @@ impl Keeper {
             leases: leases.collect(),
             changes: held.leases.keepers_end(),
             release: held.release.as_ref().map(Release::order),
-            view: held.view.as_ref().map(|it| (it.lock.as_raw_fd(), it.path.clone().into())),
         };
         let image = Image::new(NAME, (ORDERS, &serde_json::to_string(&orders)?))?;
         let (line, theirs) = Line::pair()?;
         let ours = line.try_clone()?;
         let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
         let handed = Vec::from_iter(
-            handed
-                .chain([Some(orders.changes), orders.view.map(|it| it.0)])
-                .flatten()
-                .chain(orders.release.iter().flat_map(|it| it.0)),
+            handed.chain([Some(orders.changes)]).flatten().chain(orders.release.iter().flat_map(|it| it.0)),
         );
         let divide = move || {
             let keeper = getpid();

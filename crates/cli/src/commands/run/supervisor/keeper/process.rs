@@ -56,8 +56,7 @@ struct Keeping {
 }
 
 pub fn serve(line: Line) -> io::Result<()> {
-    let Orders { leases, changes, release, view } =
-        serde_json::from_str(&env::var(ORDERS).unwrap_or_default())?;
+    let Orders { leases, changes, release } = serde_json::from_str(&env::var(ORDERS).unwrap_or_default())?;
     let locks = leases.iter().map(|it| inherited::take(it.0).ok_or(io::ErrorKind::NotFound));
     let locks = locks.collect::<Result<Vec<_>, _>>()?;
     let devices = Vec::from_iter(leases.iter().map(|it| it.2.and_then(inherited::take)));
@@ -65,7 +64,6 @@ pub fn serve(line: Line) -> io::Result<()> {
         Some(Release::adopt(inherited::take(socket)?.into(), inherited::take(shelf)?.into(), word))
     });
     let changes = inherited::take(changes).ok_or(io::ErrorKind::NotFound)?;
-    let view = view.map(|(lock, path)| (inherited::take(lock), path));
     // Before the record locks are taken, which any close of their files would end.
     let _inherited_leases = inherited::close_all_but_leases();
     let keep = |((lock, device), it): (_, &(_, _, _))| Kept::new(it.0, lock, &it.1, device);
@@ -117,7 +115,6 @@ pub fn serve(line: Line) -> io::Result<()> {
         message = keeping.run.as_ref().filter(|_| has_spoken).map(Line::receive);
         _ = exits.read_signal();
     }
-    view.into_iter().for_each(|(_lock, path)| crate::commands::run::hub_view::close(path.as_ref()));
     Ok(())
 }
 

@@ -1,0 +1,230 @@
+"""Code under `run hf://…` that loads the model by its name. ../hub_clients has the libraries that do so."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+from checks import checkpoint, read_folder, size
+from conftest import BINARY, Cluster
+from hub import Hub
+from test_first_run import PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
+from test_first_run import machine as machine
+from test_hub import hub as hub
+
+WEIGHTS = "import os; print(os.path.realpath(hf_hub_download('org/llama', 'model.safetensors')))"
+
+
+def by_name(code: str) -> list[str]:
+    return [sys.executable, "-uc", f"from huggingface_hub import *\n{code}"]
+
+
+def own_main() -> bytes:
+    """The weights that the user has offline, without `run`."""
+    found = "hf_hub_download('org/llama', 'model.safetensors', local_files_only=True)"
+    return Path(subprocess.check_output(by_name(f"print({found})"), text=True).strip()).read_bytes()
+
+
+def test_unchanged_code_gets_our_copy_and_the_users_cache_stays_as_it_is(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", files := checkpoint())
+    hub.private.add("org/llama")
+    machine.cache.mkdir(parents=True)
+    machine.cache.with_name("token").write_text(os.environ.pop("HF_TOKEN"))
+    folder = machine.run(URL, "--", "sh", "-c", "realpath {}")
+    before = sent(hub)
+    for options in "", "local_files_only=True":
+        found = machine.python(f"""import os
+print(os.path.realpath(hf_hub_download("org/llama", "model.safetensors", {options})))
+print(os.path.realpath(snapshot_download("org/llama", {options}) + "/original/100% é.pth"))""")
+        assert found.splitlines() == [f"{folder}/model.safetensors", f"{folder}/original/100% é.pth"]
+    assert sent(hub) == before <= size(files) + PROBE_BYTES
+    assert not any(machine.cache.iterdir())
+
+
+def test_other_models_and_revisions_are_as_without_us(hub: Hub, machine: Machine) -> None:
+    sources = {("llama", "main"): checkpoint(), ("llama", "old"): checkpoint()}
+    sources |= {("llama", "new"): checkpoint(), ("kept", "main"): checkpoint()}
+    sources |= {("draft", "main"): checkpoint()}
+    for (name, branch), files in sources.items():
+        hub.push(f"org/{name}", files, branch)
+
+    def weights(name: str, branch: str, options: str = "") -> str:
+        found = f"snapshot_download('org/{name}', revision='{branch}', {options}) + '/model.safetensors'"
+        return f"import hashlib; print(hashlib.sha256(open({found}, 'rb').read()).hexdigest() + '  -')\n"
+
+    def without_us(code: str) -> list[str]:
+        words = [sys.executable, "-c", f"from huggingface_hub import *\n{code}"]
+        return subprocess.check_output(words, text=True).splitlines()
+
+    without_us(weights("kept", "main") + weights("llama", "old"))
+    everything = "".join(weights(*it) for it in sources)
+    assert machine.python(everything).splitlines() == [*map(fingerprint, sources.values())]
+    assert sent(hub) <= sum(map(size, sources.values())) + PROBE_BYTES
+    ours = sources.pop(("llama", "main"))
+    offline = "".join(weights(*it, "local_files_only=True") for it in sources)
+    assert without_us(offline) == [*map(fingerprint, sources.values())]
+    assert without_us("from huggingface_hub import scan_cache_dir as s; print(s().warnings)") == ["[]"]
+
+    hub.push("org/llama", newer := checkpoint())
+    assert machine.python(weights("llama", "main")) == fingerprint(newer)
+    assert machine.python(weights("llama", "main", "local_files_only=True")) == fingerprint(ours)
+    assert without_us(weights("llama", "main", "local_files_only=True")) == [fingerprint(newer)]
+
+
+def test_a_prune_spares_the_users_own_branch(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    hub.push("org/llama", newer := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    machine.run(URL, "--", sys.executable, "-m", "huggingface_hub.cli.hf", "cache", "prune", "--yes")
+    assert own_main() == newer["model.safetensors"]
+    assert os.listdir(machine.cache / "models--org--llama/refs") == ["main"]
+
+
+def test_a_long_command_does_not_set_the_users_branch_back(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    hub.push("org/llama", checkpoint())
+    run = machine.start(URL, "--", *by_name("print(snapshot_download('org/llama')); open(0).read()"))
+    assert run.stdout and run.stdout.readline()
+    hub.push("org/llama", newest := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    output_of(run)
+    assert own_main() == newest["model.safetensors"]
+
+
+def test_a_snapshot_of_the_users_with_no_blobs_can_be_added_to(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", {"old": b"old"})
+    hub.push("org/llama", checkpoint())
+    (machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
+    assert (
+        machine.python(f"print(open(hf_hub_download('org/llama', 'old', revision='{commit}')).read())")
+        == "old"
+    )
+
+
+def test_what_the_command_saves_stays_where_it_was_saved(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    hub.push("org/other", {"small": b"small"})
+    (tuned := machine.home / "tuned").write_text("saved")
+    os.utime(tuned, (0, 0))
+    paths = machine.python(f"""import os, shutil
+from huggingface_hub import constants
+paths = [snapshot_download(it) + "/notes" for it in ["org/llama", "org/other"]]
+for path in paths + [constants.HF_HUB_CACHE + "/{commit}"]:
+    print(path)
+    open(path, "w").write("saved")
+print(shutil.move("{tuned}", hf_hub_download("org/llama", "model.safetensors")))""").splitlines()
+    machine.python("snapshot_download('org/llama')")
+    assert [Path(it).read_text() for it in paths] == ["saved"] * 4
+    assert [Path(it).is_relative_to(machine.cache) for it in paths] == [False, True, True, False]
+
+
+def test_what_the_user_has_changed_in_that_commit_is_not_hidden(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", files := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    assert machine.python(WEIGHTS).startswith("/dev/shm/")
+    theirs = machine.cache / "models--org--llama/snapshots" / commit
+    (theirs / "model.safetensors").unlink()
+    changes = {"config.json": files["config.json"].upper(), "model.safetensors": b"tuned", "adapter": b"mine"}
+    for name, content in changes.items():
+        (theirs / name).write_bytes(content)
+    assert read_folder(Path(machine.python("print(snapshot_download('org/llama'))"))) == files | changes
+    assert machine.python(WEIGHTS) == str(theirs / "model.safetensors")
+    (theirs / "adapter").unlink()
+    assert "adapter" not in os.listdir(machine.python("print(snapshot_download('org/llama'))"))
+
+
+def test_a_file_that_our_copy_lacks_goes_to_the_users_cache_by_itself(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", files := checkpoint() | {"[x].bin": b"x"})
+    words = by_name("print(snapshot_download('org/llama'))")
+    assert read_folder(Path(machine.run(URL, "--", *words, CHAINLOAD_INCLUDE="model.*"))) == files
+    assert sent(hub) <= size(files) + PROBE_BYTES
+    offline = by_name("print(hf_hub_download('org/llama', 'config.json', local_files_only=True))")
+    theirs = Path(subprocess.check_output(offline, text=True)).parent
+    assert read_folder(theirs) | {"model.safetensors": files["model.safetensors"]} == files
+
+
+def test_the_users_branch_never_names_a_commit_that_only_we_have(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", older := checkpoint())
+    subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
+    hub.push("org/llama", checkpoint())
+    code = """from huggingface_hub import errors
+snapshot_download("org/llama", revision=HfApi().resolve_revision("org/llama"))
+try:
+    hf_hub_download("org/llama", "absent")
+except errors.RemoteEntryNotFoundError:
+    print("absent")"""
+    assert machine.run(URL, "--", *by_name(code), CHAINLOAD_EXCLUDE="original") == "absent"
+    assert own_main() == older["model.safetensors"]
+
+
+def test_all_of_a_command_goes_by_a_branch_that_has_moved(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    commit = hub.push("org/llama", checkpoint())
+    worker = by_name("print(try_to_load_from_cache('org/llama', 'model.safetensors'))")
+    assert commit in machine.python(
+        f"import subprocess; snapshot_download('org/llama'); subprocess.run({worker})"
+    )
+
+
+def test_the_name_may_be_in_other_letters(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    hub.renamed["ORG/Llama"] = "org/llama"
+    assert machine.python(WEIGHTS.replace("org/llama", "ORG/Llama")).startswith("/dev/shm/")
+
+
+def test_a_job_that_has_only_the_commands_variables_is_as_without_us(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    variables = dict(it.split("=", 1) for it in machine.run(URL, "--", "env", "-0").split("\0") if it)
+    assert subprocess.check_output(by_name(WEIGHTS), env=variables, text=True).startswith(str(machine.cache))
+
+
+def test_a_worker_gets_our_copy_and_so_does_a_run_inside_another(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    hub.push("org/draft", checkpoint())
+    worker = by_name(WEIGHTS + "\n" + WEIGHTS.replace("llama", "draft"))
+    inner = [BINARY, "run", "hf://org/draft", "--", *by_name(f"import subprocess; subprocess.run({worker})")]
+    assert [it[:9] for it in machine.run(URL, "--", *inner).splitlines()] == ["/dev/shm/"] * 2
+
+
+def test_the_users_sitecustomize_runs_and_none_is_made_up(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    (own := machine.home / "own").mkdir()
+    code = (
+        "import sys; print(getattr(sys.modules.get('sitecustomize'), '__file__', None), '' in sys.path[1:])"
+    )
+    plain = subprocess.check_output([sys.executable, "-c", code], text=True)
+    output, errors = machine.start(URL, "--", sys.executable, "-c", code, PYTHONPATH="").communicate()
+    assert output == plain and "Error" not in errors
+    (own / "sitecustomize.py").write_text("print('mine')")
+    lines = machine.run(URL, "--", *by_name(f"{code}\n{WEIGHTS}"), PYTHONPATH=str(own)).splitlines()
+    assert lines[:2] == ["mine", f"{own}/sitecustomize.py False"] and lines[2].startswith("/dev/shm/")
+
+
+@pytest.mark.parametrize(
+    "python", [["-I", "-c", ""], ["-c", "import huggingface_hub as it; it.__version__ = '3.0.0'"]]
+)
+def test_a_client_that_we_cannot_reach_or_do_not_know_is_as_without_us(
+    hub: Hub, machine: Machine, python: list[str]
+) -> None:
+    hub.push("org/llama", files := checkpoint())
+    machine.run(
+        URL, "--", sys.executable, *python[:-1], f"{python[-1]}\nfrom huggingface_hub import *\n{WEIGHTS}"
+    )
+    assert own_main() == files["model.safetensors"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--upload"]])
+def test_a_fleets_readers_load_by_name_with_no_home(
+    hub: Hub, machine: Machine, cluster: Cluster, flags: Any
+) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    cluster.index(URL, *flags)
+    words = [f"--socket={cluster.add_agent().socket}", "--", *by_name(WEIGHTS)]
+    assert machine.run(URL, *words).startswith(str(cluster.dir))
+    homeless = {"XDG_CACHE_HOME": "/dev/null/cache", "TMPDIR": str(machine.home)}
+    assert machine.run(f"{URL}@{commit}", *words, **homeless).startswith(str(cluster.dir))
