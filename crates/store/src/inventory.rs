@@ -88,13 +88,12 @@ impl Entries {
 impl Store {
     /// Every published version, or those of one name: by name, and newest first.
     pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {
-        let (mut catalog, entries) = self.inventory(name, name).await?;
+        let (catalog, entries) = self.inventory(name, name).await?;
         warn_of_private(&entries);
-        catalog.versions.retain(|it| !entries[&it.model].is_closed);
         Ok(catalog)
     }
 
-    /// With the versions that are closed. A private record is damage only if it is of the name that was `asked` about.
+    /// A private record is damage only if it is of the name that was `asked` about.
     pub(crate) async fn inventory(
         &self,
         name: Option<&str>,

@@ -29,13 +29,20 @@ impl Store {
 
     /// Fails if a file is gone, or cut short, in every place of the version. A place that is in doubt counts as sound.
     pub async fn check_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
-        let record = self.record(model).await?;
+        self.check_places(&self.record(model).await?, manifest).await
+    }
+
+    pub(crate) async fn check_places(
+        &self,
+        record: &VersionRecord,
+        manifest: &Manifest,
+    ) -> Result<(), StoreError> {
         let look = |path: String, size| async move {
             self.look_for(&path, size)
                 .await
                 .or_else(|error| if is_loss(&error) { Err(error) } else { Ok(()) })
         };
-        find_each(&record, manifest, look).buffer_unordered(FILES_AT_ONCE).try_collect().await
+        find_each(record, manifest, look).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
     /// Like [`Self::check_files`], but it also fails if a file is in doubt. It calls `on_file` for each that it confirms.
@@ -117,7 +124,7 @@ impl Store {
 
     /// One attempt, like [`Self::read`].
     pub async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
-        self.record_unless(Mark::BOTH, model).await
+        self.record_unless(&[Mark::Freed], model).await
     }
 
     /// With any of the `marks`, the version is unknown.
@@ -185,6 +192,6 @@ fn find_each<F: Future<Output = Result<(), StoreError>>>(
     })
 }
 
-fn is_loss(error: &StoreError) -> bool {
+pub fn is_loss(error: &StoreError) -> bool {
     matches!(error, StoreError::Missing(_) | StoreError::Shrunk(_))
 }

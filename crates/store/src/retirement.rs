@@ -9,24 +9,27 @@ use crate::{
     Store, StoreError, VersionRecord,
     confirmation::Confirmation,
     gc::Mark,
-    layout::record_path,
+    layout::{is_upload, record_path},
+    locate::is_loss,
     retry::retrying,
     sweep::{Lookout, unix_seconds},
     turn::Turn,
 };
 
 impl Store {
-    /// Fails unless the version can be served. Undoes its retirement, even one whose write has yet to land.
+    /// Fails unless the version can be served. Undoes its retirement, even one whose write has yet to land, and a
+    /// freeing that has not come to its files.
     pub async fn restore(&self, model: &ModelRef) -> Result<(), StoreError> {
         self.objects()?;
         let lookout = Lookout::post(self).await?;
-        self.vouch_for_version(model, &self.published_record(model).await?).await?;
-        self.unretire(model, &lookout, Mark::BOTH).await
+        let record = self.restorable_record(model, &lookout).await?;
+        self.vouch_for_version(model, &record).await?;
+        self.unretire(model, &lookout).await
     }
 
     /// Due before a tag is pointed at the version. Fails unless that can be served.
     pub(crate) async fn prepare_to_name(&self, model: &ModelRef) -> Result<(), StoreError> {
-        let record = self.published_record(model).await?;
+        let record = self.stored_record(model).await?;
         if record.retired_unix_seconds.is_some() {
             return self.restore(model).await;
         }
@@ -37,7 +40,7 @@ impl Store {
 
     /// Due once a tag or a URL stands for the version. A `gc` that retires it after this sees that name before it frees it.
     pub(crate) async fn keep_named(&self, model: &ModelRef) -> Result<(), StoreError> {
-        match self.published_record(model).await?.retired_unix_seconds {
+        match self.stored_record(model).await?.retired_unix_seconds {
             Some(_) => self.restore(model).await,
             None => Ok(()),
         }
@@ -50,24 +53,19 @@ impl Store {
         work: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let lookout = Lookout::post(self).await?;
-        if self.published_record(model).await?.retired_unix_seconds.is_some() {
+        if self.stored_record(model).await?.retired_unix_seconds.is_some() {
             self.restore(model).await?;
         }
         let outcome = work.await?;
-        self.unretire(model, &lookout, Mark::BOTH).await.map(|()| outcome)
+        self.unretire(model, &lookout).await.map(|()| outcome)
     }
 
-    /// The files must have been seen since the `lookout` was posted. It fails if the version has any of the `marks`.
-    pub(crate) async fn unretire(
-        &self,
-        model: &ModelRef,
-        lookout: &Lookout<'_>,
-        marks: &[Mark],
-    ) -> Result<(), StoreError> {
+    /// The record and the files must have been seen since the `lookout` was posted.
+    pub(crate) async fn unretire(&self, model: &ModelRef, lookout: &Lookout<'_>) -> Result<(), StoreError> {
         let (needed, own) = ([record_path(model)], Confirmation::of_restoring());
         let earlier = lookout.around(&needed, self.confirm(model, &own)).await?;
         let all = earlier.iter().chain([&own]).cloned().collect();
-        self.change_record(model, marks, |old| VersionRecord {
+        self.change_record(model, &[], |old| VersionRecord {
             retired_unix_seconds: None,
             ..old.in_view_of(&all)
         })
@@ -88,7 +86,7 @@ impl Store {
         let known = [stored, judged].into_iter().flat_map(|it| it.confirmations.iter().flatten().cloned());
         let judged = VersionRecord { confirmations: Some(known.collect()), ..judged.clone() };
         let retired = || VersionRecord { retired_unix_seconds: Some(unix_seconds()), ..judged.clone() };
-        self.change_record(model, Mark::BOTH, |old| if old == *stored { retired() } else { old }).await
+        self.change_record(model, &[Mark::Freed], |old| if old == *stored { retired() } else { old }).await
     }
 
     async fn change_record(
@@ -112,8 +110,35 @@ impl Store {
         .await
     }
 
-    async fn published_record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
-        match retrying(|| self.record(model)).await {
+    /// A version that is marked as freed is unknown, unless it has all its files and no deletion of any can yet land.
+    pub(crate) async fn restorable_record(
+        &self,
+        model: &ModelRef,
+        lookout: &Lookout<'_>,
+    ) -> Result<VersionRecord, StoreError> {
+        let record = self.stored_record(model).await?;
+        if !retrying(|| self.has_mark(Mark::Freed, model, &record)).await? {
+            return Ok(record);
+        }
+        let gone = || StoreError::UnknownVersion(model.clone());
+        // Its paths have been listed for deletion. An upload is there only if it is shared, or has come from a backup.
+        let is_ours = record.places().all(|it| is_upload(&it.folder));
+        if !is_ours && !retrying(|| self.has_mark(Mark::Closed, model, &record)).await? {
+            return Err(gone());
+        }
+        let manifest = retrying(|| self.manifest(model)).await?;
+        let files =
+            record.places().flat_map(|place| manifest.files().iter().map(|it| place.path_of(&it.path)));
+        if lookout.objection(&Vec::from_iter(files.chain([record_path(model)]))).await?.is_some() {
+            return Err(gone());
+        }
+        self.check_places(&record, &manifest).await.map_err(|it| if is_loss(&it) { gone() } else { it })?;
+        Ok(record)
+    }
+
+    /// Whatever marks it has.
+    async fn stored_record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
+        match retrying(|| self.record_unless(&[], model)).await {
             Err(error) if error.is_not_found() => self.check_is_mounted().await.and(Err(error)),
             other => other,
         }

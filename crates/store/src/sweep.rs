@@ -193,6 +193,10 @@ impl<'a> Lookout<'a> {
     }
 
     pub async fn check(&self, paths: &[String]) -> Result<(), StoreError> {
+        self.objection(paths).await?.map_or(Ok(()), Err)
+    }
+
+    pub async fn objection(&self, paths: &[String]) -> Result<Option<StoreError>, StoreError> {
         for name in names(self.store).await? {
             let has_lapsed = self.lapsed.contains(&name);
             let is_at_risk =
@@ -208,14 +212,14 @@ impl<'a> Lookout<'a> {
                 paths.find(|it| marks.is_empty() || marks_of(it).iter().any(|it| marks.contains(it)))
             {
                 if has_lapsed {
-                    return Err(doomed_upload(path));
+                    return Ok(Some(doomed_upload(path)));
                 }
                 let cause = "`chainload gc` is deleting it; try again once that has ended, \
                              or an hour after it was killed";
-                return Err(StoreError::Unavailable { path: path.clone(), cause: cause.into() });
+                return Ok(Some(StoreError::Unavailable { path: path.clone(), cause: cause.into() }));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 

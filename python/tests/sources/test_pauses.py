@@ -102,20 +102,16 @@ def test_a_restore_puts_back_what_an_ended_gc_had_moved_aside(cluster: Cluster, 
     assert read_folder(cluster.store / "m") == FILES
 
 
-def test_a_load_just_before_its_version_is_closed_keeps_it(cluster: Cluster) -> None:
+@pytest.mark.parametrize("mark", [".closed-", ".freed-"])
+@pytest.mark.parametrize("command", ["run {} --socket {} -- true", "tag {} prod"])
+def test_a_load_or_a_tag_just_before_a_mark_keeps_its_version(
+    cluster: Cluster, mark: str, command: str
+) -> None:
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     gc = [*retire(cluster, ref), "--grace=0s", "--socket", agent.socket]
-    meanwhile = f"$CL run {ref} --socket {agent.socket} -- true"
-    assert "restored: in use" in run_paused(cluster, *gc, at=".closed-", meanwhile=meanwhile).stdout
+    said = run_paused(cluster, *gc, at=mark, meanwhile="$CL " + command.format(ref, agent.socket)).stdout
+    assert ("kept: tagged" if "tag" in command else "restored: in use") in said
     assert load(cluster.add_agent(), ref) == FILES
-
-
-def test_a_load_or_a_tag_just_before_its_version_is_freed_fails(cluster: Cluster) -> None:
-    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
-    gc = [*retire(cluster, ref), "--grace=0s", "--socket", agent.socket]
-    commands = f"run {ref} --socket {agent.socket} -- true", f"tag {ref} prod"
-    meanwhile = "; ".join(f"$CL {it} 2>&1 | grep 'not published'" for it in commands)
-    assert " freed " in run_paused(cluster, *gc, at=".freed-", meanwhile=meanwhile).stdout
 
 
 @pytest.mark.parametrize("mark", [".closed-", ".freed-"])

@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use chainload_client::ShortRef;
 use chainload_store::{Fate, Policy, Reason, Verdict};
 use clap::builder::BoolishValueParser;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::uses::Asker;
 use super::{Share, Socket, StoreLocation};
@@ -61,7 +62,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(!args.dry_run, "--restore has no dry run");
         let model = args.store.lengthen(model)?;
         args.store.with(async |store| store.restore(&model).await)?;
-        return Ok(output::line(model)?);
+        return Ok(if args.json {
+            output::json(&serde_json::json!({"model": model}))
+        } else {
+            output::line(model)
+        }?);
     }
     let policy = Policy {
         name: args.name.clone(),
@@ -70,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         grace: Some(args.grace),
         is_too_soon: false,
         deletes_files: args.delete_files,
+        is_partial: false,
     };
     let mut is_known = Ok(());
     let mut is_reached = Ok(());
@@ -88,6 +94,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                          give the agents a registry, or give --single-agent if there is no other"
                     ));
                 }
+                let is_upload = |it: &Verdict| it.fate == Fate::Free && it.version.record.has_upload();
+                if uses.is_partial() && is_known.is_ok() && !policy.is_partial && plan.iter().any(is_upload) {
+                    output::note("no upload is freed until every node answers");
+                }
+                policy.is_partial |= uses.is_partial();
                 policy.in_use.extend(uses.versions);
                 let is_due = |it: &Verdict| it.fate == Fate::Free;
                 if uses.is_registry_new && !policy.is_too_soon && plan.iter().any(is_due) {
@@ -127,6 +138,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             paths.into_iter().try_for_each(output::line)?;
         }
     }
+    if !args.dry_run && !has_lost_its_reader() {
+        args.store.with(async |store| store.end_gc(&verdicts).await)?;
+    }
     is_reached
         .context("cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet")?;
     let failures = verdicts.iter().filter(|it| it.error.is_some()).count();
@@ -138,13 +152,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+/// Paths that were printed to a closed pipe have not been listed.
+fn has_lost_its_reader() -> bool {
+    poll(&mut [PollFd::new(&std::io::stdout(), PollFlags::empty())], Some(&Timespec::default())) != Ok(0)
+}
+
 /// Elsewhere a bare number is seconds. Here whoever gives one means days.
 fn parse_grace(text: &str) -> Result<Duration, &'static str> {
     humantime::parse_duration(text).map_err(|_| "give a duration with its unit, such as 7d or 12h")
 }
 
 fn row(
-    Verdict { version, urls, fate, freed_bytes, error, .. }: &Verdict,
+    Verdict { version, urls, fate, freed_bytes, error, hold, .. }: &Verdict,
     &Args { grace, dry_run: is_dry, delete_files, .. }: &Args,
 ) -> String {
     let (record, mood) = (&version.record, if is_dry { "would be " } else { "" });
@@ -159,6 +178,7 @@ fn row(
         (_, Some(error)) => format!("failed: {error}"),
         (Fate::Keep(reason), _) => format!("kept: {}", why(reason)),
         (Fate::Restore(reason), _) => format!("{mood}restored: {}", why(reason)),
+        (Fate::Wait, _) if let Some(hold) = hold => format!("retired: {hold}"),
         (Fate::Wait, _) if record.has_upload() && !delete_files => {
             "retired: only --delete-files frees an upload".into()
         }

@@ -129,6 +129,12 @@ impl Store {
         denial.map_or(Ok(found), Err)
     }
 
+    /// Whether some place is seen to have the version's file number `at`, as it was published.
+    pub(crate) async fn has_unchanged(&self, model: &ModelRef, record: &VersionRecord, at: usize) -> bool {
+        let Ok(manifest) = retrying(|| self.manifest(model)).await else { return false };
+        self.find_file(record, &manifest, at, &self.stamps(model.digest).await, &Mutex::new(())).await.is_ok()
+    }
+
     /// The first place that has file number `at`. Its last chunk is always read, and all of it unless it has its stamp.
     async fn find_file(
         &self,

@@ -1,19 +1,18 @@
-//! Freeing a version: close it to readers, ask the fleet again, mark it freed, and only then delete.
+//! Freeing a version: mark it, ask the fleet again, post a [`Sweep`], and only then delete.
 //!
-//! An agent notes a use before it reads the record. So either the reader finds the version closed, or the question that
-//! follows finds the use. After the second [`Mark`] any run finishes the work, whatever has used the version since.
-//! Only then is a [`Sweep`] posted, so a run that is killed sooner stands in nobody's way.
-//! Of a version's files only uploads are deleted, whose folders are never reused.
+//! An agent notes a use before it reads the record. So either the reader finds [`Mark::Freed`], or the question that
+//! follows finds the use, and the version is restored. A run that is killed before its sweep stands in nobody's way.
+//! After that any run finishes the work. Of a version's files only uploads are deleted, whose folders are never reused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_model::{Manifest, ModelRef};
+use chainload_model::ModelRef;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Fate, Mark, Verdict, survey::Surveyor};
+use super::{Fate, Mark, Reason, Verdict, survey::Surveyor};
 use crate::{
-    PublishedVersion, Store, StoreError, VersionRecord,
-    layout::{OWN_FOLDER, manifest_path, record_path, stamps_path},
+    PublishedVersion, Store, StoreError,
+    layout::{OWN_FOLDER, is_upload, manifest_path, record_path, stamps_path},
     retry::retrying,
     sweep::Sweep,
 };
@@ -54,39 +53,61 @@ impl Store {
         if !due.is_empty() {
             surveyor.look_at_what_is_freed().await?;
         }
-        let leaving = BTreeMap::from_iter(surveyor.unfinished().map(|it| (it.0.clone(), it.1.clone())));
-        let (mut paths, mut freed) = (Vec::new(), BTreeMap::new());
-        for (model, record) in &leaving {
+        let (mut leaving, mut paths, mut done) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        for (model, record) in surveyor.unfinished() {
+            let (mut verdict, is_ours) = (Verdict::of_freed(model, record), due.contains(model));
+            if let Some(reason) = surveyor.objection(model, record) {
+                if reason == Reason::Doubt && !is_ours {
+                    continue;
+                }
+                match self.reinstate(&mut verdict.version).await {
+                    Err(StoreError::UnknownVersion(_)) => {}
+                    outcome => {
+                        (verdict.fate, verdict.error) =
+                            (Fate::Restore(reason), outcome.err().map(|it| it.to_string()));
+                        done.insert(model.clone(), verdict);
+                        continue;
+                    }
+                }
+            }
+            let leftovers = surveyor.leftovers(model);
+            if leftovers.hold.is_some()
+                && !is_ours
+                && surveyor.entries(model).known_to(model, record).is_empty()
+            {
+                continue;
+            }
+            leaving.insert(model.clone());
             // A record stands for what lies beside it, and a manifest for all that goes by its digest.
-            paths.push(record_path(model));
+            paths.insert(record_path(model));
             paths.extend((!surveyor.keeps_digest(model)).then(|| manifest_path(model.digest)));
-            paths.extend(self.uploaded_files(model, record, surveyor).await?);
+            paths.extend(leftovers.uploads.iter().cloned());
         }
         if leaving.is_empty() {
-            return Ok(freed);
+            return Ok(done);
         }
         let work = async |sweep: &Sweep<'_>| {
             let trails = self.entries("trails").await?;
             surveyor.look_again().await?;
-            for (model, record) in surveyor.unfinished().filter(|it| leaving.contains_key(it.0)) {
-                let outcome = self.clear(model, record, &trails, surveyor, sweep).await;
-                let verdict = Verdict {
-                    version: PublishedVersion {
-                        model: model.clone(),
-                        tags: Vec::new(),
-                        record: record.clone(),
-                    },
-                    urls: Vec::new(),
-                    fate: Fate::Free,
-                    freed_bytes: *outcome.as_ref().unwrap_or(&0),
-                    unneeded: Default::default(),
-                    error: outcome.err().map(|it| it.to_string()),
-                };
-                freed.insert(model.clone(), verdict);
+            for (model, record) in surveyor.unfinished().filter(|it| leaving.contains(it.0)) {
+                let mut verdict = Verdict::of_freed(model, record);
+                verdict.error =
+                    self.clear(&mut verdict, &trails, surveyor, sweep).await.err().map(|it| it.to_string());
+                done.insert(model.clone(), verdict);
             }
-            Ok(freed)
+            Ok(done)
         };
-        Sweep::around(self, paths.into_iter().collect(), work).await
+        Sweep::around(self, paths, work).await
+    }
+
+    /// Due once the `verdicts` have reached their reader. Until then, every run lists their unneeded paths again.
+    pub async fn end_gc(&self, verdicts: &[Verdict]) -> Result<(), StoreError> {
+        for Verdict { version, .. } in verdicts.iter().filter(|it| !it.unneeded.is_empty()) {
+            if let Some(closed) = Mark::Closed.path(&version.model, &version.record) {
+                retrying(|| self.delete_once(&closed)).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn set_mark(
@@ -100,16 +121,16 @@ impl Store {
         self.write_mark(model, &path, surveyor.entries(model).known_to(model, stored)).await
     }
 
-    /// Deletes what a freed version has left, and gives the bytes. Nobody can have come to need any of it since the
-    /// survey, which followed the sweep.
+    /// Deletes or lists what a freed version has left. Nobody can have come to need any of it since the survey, which
+    /// followed the sweep.
     async fn clear(
         &self,
-        model: &ModelRef,
-        freed: &VersionRecord,
+        Verdict { version, freed_bytes: bytes, unneeded, .. }: &mut Verdict,
         trails: &[String],
         surveyor: &Surveyor<'_>,
         sweep: &Sweep<'_>,
-    ) -> Result<u64, StoreError> {
+    ) -> Result<(), StoreError> {
+        let PublishedVersion { model, record: freed, .. } = &*version;
         let (record, manifest) = (record_path(model), manifest_path(model.digest));
         let delete = async |path: &str, announced: &str| {
             let files = self.files_at(path).await?;
@@ -117,17 +138,18 @@ impl Store {
             self.delete_empty_tree(path);
             Ok::<u64, StoreError>(files.values().map(|it| it.size).sum())
         };
-        let files = self.uploaded_files(model, freed, surveyor).await?;
-        let deletions = stream::iter(files.iter().filter(|it| sweep.has(it))).map(|it| delete(it, it));
+        let leftovers = surveyor.leftovers(model);
+        let (announced, others): (Vec<_>, Vec<_>) = leftovers.uploads.iter().partition(|it| sweep.has(it));
+        let deletions = stream::iter(&announced).map(|it| delete(it, it));
         let sizes: Vec<_> = deletions.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
-        let mut bytes = sizes.iter().sum();
-        for place in surveyor.claims().unneeded_uploads(freed) {
+        *bytes += sizes.iter().sum::<u64>();
+        for place in freed.places().filter(|it| is_upload(&it.folder) && leftovers.hold.is_none()) {
             self.delete_empty_tree(&format!("{}/", place.folder));
         }
         // The rest may come into use again, but a version loads without any of it.
         if sweep.has(&manifest) && !surveyor.keeps_digest(model) {
-            bytes += delete(&format!("{OWN_FOLDER}/packs/{}/", model.digest), &manifest).await?;
-            bytes += delete(&stamps_path(model.digest), &manifest).await?;
+            *bytes += delete(&format!("{OWN_FOLDER}/packs/{}/", model.digest), &manifest).await?;
+            *bytes += delete(&stamps_path(model.digest), &manifest).await?;
         }
         let start = format!("{model}.");
         let trails = trails.iter().filter(|it| it.starts_with(&start));
@@ -135,35 +157,15 @@ impl Store {
         let (entries, closed) = (surveyor.entries(model), Mark::Closed.path(model, freed));
         let own = [&closed, &Mark::Freed.path(model, freed)];
         let void = entries.marks.iter().filter(|&it| !own.iter().any(|own| own.as_ref() == Some(it)));
-        for path in trails.chain(entries.known_to(model, freed)).chain(void.cloned()).chain(closed.clone()) {
-            bytes += delete(&path, &record).await?;
+        for path in trails.chain(entries.known_to(model, freed)).chain(void.cloned()) {
+            *bytes += delete(&path, &record).await?;
         }
-        Ok(bytes)
-    }
-
-    /// Those in folders that no other version needs.
-    async fn uploaded_files(
-        &self,
-        model: &ModelRef,
-        record: &VersionRecord,
-        surveyor: &Surveyor<'_>,
-    ) -> Result<Vec<String>, StoreError> {
-        let mut paths = Vec::new();
-        for place in surveyor.claims().unneeded_uploads(record) {
-            let Some(manifest) = self.manifest_unless_lost(model).await? else { break };
-            let own = manifest.files().iter().map(|it| format!("{}/{}", place.folder, it.path));
-            paths.extend(own.filter(|it| surveyor.claims().is_direct(it)));
+        if leftovers.hold.is_none() && others.is_empty() {
+            *unneeded = leftovers.list(self, freed).await?;
+            if let Some(closed) = closed.filter(|_| unneeded.is_empty()) {
+                *bytes += delete(&closed, &record).await?;
+            }
         }
-        Ok(paths)
-    }
-
-    pub(super) async fn manifest_unless_lost(
-        &self,
-        model: &ModelRef,
-    ) -> Result<Option<Manifest>, StoreError> {
-        match retrying(|| self.manifest(model)).await {
-            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => Ok(None),
-            manifest => manifest.map(Some),
-        }
+        Ok(())
     }
 }

@@ -13,16 +13,13 @@ use crate::{
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mark {
-    /// Readers find no such version, but `gc` may still restore it. It is deleted once all else has been.
+    /// `gc` has begun to free the version, which still loads. It is deleted once all else has been, and the paths are listed.
     Closed,
-    /// For good. Nothing is deleted before it.
+    /// Readers find no such version. Nothing is deleted before it, and it can be undone until a sweep names the version.
     Freed,
 }
 
 impl Mark {
-    /// In the order in which a reader looks for them, since the first is deleted after the second is written.
-    pub const BOTH: &[Self] = &[Self::Closed, Self::Freed];
-
     fn start(self) -> &'static str {
         match self {
             Self::Closed => "closed-",
@@ -35,7 +32,7 @@ impl Mark {
         let is_it = |mark: &Self| {
             ending.strip_prefix(mark.start()).is_some_and(|it| u64::from_str_radix(it, 16).is_ok())
         };
-        Self::BOTH.iter().copied().find(is_it)
+        [Self::Closed, Self::Freed].into_iter().find(is_it)
     }
 
     /// `None` unless the record, as it is `stored`, is retired.

@@ -1,12 +1,13 @@
 //! Clears old versions away. One run retires a version, which only marks its record, and a later one frees it.
 //!
 //! A run first fixes its candidates. Each decision then rests on a recent [`survey`], which can only take
-//! candidates away. Only what Chainload wrote is ever deleted: see [`free`].
+//! candidates away. Only what Chainload wrote is ever deleted: see [`free`], and [`need`] for which files may go.
 
 mod aside;
 mod free;
+mod kept;
 mod marks;
-mod places;
+mod need;
 mod rule;
 mod survey;
 mod unneeded;
@@ -33,23 +34,25 @@ impl Store {
     pub async fn plan_gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
         let surveyor = Surveyor::start(self, policy, ask).await?;
         let mut verdicts = surveyor.verdicts().to_vec();
-        Box::pin(self.list_unneeded(verdicts.iter_mut(), surveyor.claims())).await;
+        for Verdict { version, unneeded, .. } in verdicts.iter_mut().filter(|it| it.fate == Fate::Free) {
+            *unneeded = surveyor.leftovers(&version.model).list(self, &version.record).await?;
+        }
         Ok(verdicts)
     }
 
     pub async fn gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
-        self.gc_asking(policy, &mut |_, _| {}).await
+        let verdicts = self.gc_asking(policy, &mut |_, _| {}).await?;
+        self.end_gc(&verdicts).await.map(|()| verdicts)
     }
 
-    /// `ask` is called for every survey.
+    /// `ask` is called for every survey. [`Self::end_gc`] must follow.
     pub async fn gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
         let mut surveyor = Surveyor::start(self, policy, ask).await?;
         self.close_all(&mut surveyor).await?;
-        // What is closed does not load, so it cannot wait for the deletions. To retire takes the room that they make.
+        // What is needed again should not wait for the deletions. To retire takes the room that they make.
         let mut done = BTreeMap::new();
         self.mark_all(&mut surveyor, &mut done, |it| matches!(it, Fate::Restore(_))).await?;
         done.extend(Box::pin(self.free_all(&mut surveyor)).await?);
-        Box::pin(self.list_unneeded(done.values_mut(), surveyor.claims())).await;
         self.mark_all(&mut surveyor, &mut done, |it| matches!(it, Fate::Retire | Fate::Restore(_))).await?;
         if done.values().any(|it| !it.fate.is_kept() && it.error.is_none()) {
             Sweep::keep_spare(self).await;
@@ -88,15 +91,19 @@ impl Store {
             }
             return Ok(());
         }
-        // Another run may be freeing it, or have been killed at that.
+        self.reinstate(&mut verdict.version).await
+    }
+
+    /// Another run may be freeing it, or have been killed at that.
+    async fn reinstate(
+        &self,
+        PublishedVersion { model, record, .. }: &mut PublishedVersion,
+    ) -> Result<(), StoreError> {
         let lookout = Lookout::post(self).await?;
+        let stored = self.restorable_record(model, &lookout).await?;
         self.undo_deletions(model, record).await;
-        if surveyor.entries(model).is_closed {
-            self.unretire(model, &lookout, &[Mark::Freed]).await?;
-        } else {
-            retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
-            self.unretire(model, &lookout, Mark::BOTH).await?;
-        }
+        retrying(|| async { self.check_places(&stored, &self.manifest(model).await?).await }).await?;
+        self.unretire(model, &lookout).await?;
         record.retired_unix_seconds = None;
         Ok(())
     }

@@ -23,6 +23,8 @@ pub struct Policy {
     /// `in_use` does not reach back a whole grace, so nothing is freed.
     pub is_too_soon: bool,
     pub deletes_files: bool,
+    /// Some nodes were excused from answering, so no upload is deleted.
+    pub is_partial: bool,
 }
 
 /// What `gc` does with one version.
@@ -40,6 +42,9 @@ pub struct Verdict {
     pub unneeded: Unneeded,
     /// Why that could not be done. The next run tries again.
     pub error: Option<String>,
+    /// Why it stays retired, though it is due.
+    #[serde(skip)]
+    pub hold: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -73,6 +78,23 @@ pub enum Reason {
     Newest,
     /// It may be in use.
     Doubt,
+}
+
+impl Verdict {
+    pub(super) fn new(version: PublishedVersion, urls: Vec<String>, fate: Fate) -> Self {
+        Self { version, urls, fate, freed_bytes: 0, unneeded: Unneeded::default(), error: None, hold: None }
+    }
+
+    pub(super) fn of_freed(model: &ModelRef, record: &VersionRecord) -> Self {
+        let version = PublishedVersion { model: model.clone(), tags: Vec::new(), record: record.clone() };
+        Self::new(version, Vec::new(), Fate::Free)
+    }
+}
+
+impl Unneeded {
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty() && self.files.is_empty()
+    }
 }
 
 impl Fate {
@@ -116,19 +138,16 @@ pub fn judge(
             (None, None, None) => Fate::Keep(Reason::Doubt),
             (None, None, Some(_)) => Fate::Retire,
             // Only its record leads to a copy that we made, so the two go together.
-            (None, Some(_), _) if record.has_upload() && !policy.deletes_files => Fate::Wait,
+            (None, Some(_), _) if record.has_upload() && (!policy.deletes_files || policy.is_partial) => {
+                Fate::Wait
+            }
             (None, Some(_), _) if policy.is_too_soon => Fate::Wait,
             (None, Some(since), Some(grace)) if since.saturating_add(grace.as_secs()) <= now => Fate::Free,
             (None, Some(_), _) => Fate::Wait,
         }
     };
-    let verdict = |version: &PublishedVersion| Verdict {
-        version: version.clone(),
-        urls: urls.get(&version.model).cloned().unwrap_or_default(),
-        fate: fate(version),
-        freed_bytes: 0,
-        unneeded: Default::default(),
-        error: None,
+    let verdict = |it: &PublishedVersion| {
+        Verdict::new(it.clone(), urls.get(&it.model).cloned().unwrap_or_default(), fate(it))
     };
     let is_judged = |it: &&PublishedVersion| policy.name.as_ref().is_none_or(|only| *only == it.model.name);
     versions.iter().filter(is_judged).map(verdict).collect()

@@ -12,7 +12,12 @@ use std::{
 use chainload_model::ModelRef;
 use tokio::time::Instant;
 
-use super::{Fate, Policy, Reason, Verdict, places::Claims, rule};
+use super::{
+    Fate, Policy, Reason, Verdict,
+    kept::{Kept, Memory},
+    rule,
+    unneeded::Leftovers,
+};
 use crate::{
     Catalog, PublishedVersion, Store, StoreError, VersionRecord,
     inventory::{Entries, warn_of_private},
@@ -32,8 +37,9 @@ pub struct Surveyor<'a> {
     ask: Ask<'a>,
     verdicts: Vec<Verdict>,
     entries: BTreeMap<ModelRef, Entries>,
-    /// Of the versions that stay.
-    claims: Claims,
+    /// Of each version that is going or unfinished.
+    leftovers: BTreeMap<ModelRef, Leftovers>,
+    memory: Memory,
     /// By both clocks, since one stops while the machine sleeps, and the other can be set back.
     stale_at: Option<(Instant, SystemTime)>,
     /// How long the last survey took.
@@ -43,8 +49,8 @@ pub struct Surveyor<'a> {
 impl<'a> Surveyor<'a> {
     pub async fn start(store: &'a Store, policy: &Policy, ask: Ask<'a>) -> Result<Self, StoreError> {
         let policy = policy.clone();
-        let (verdicts, entries, claims, stale_at, took) = Default::default();
-        let mut surveyor = Self { store, policy, ask, claims, verdicts, entries, stale_at, took };
+        let (verdicts, entries, leftovers, memory, stale_at, took) = Default::default();
+        let mut surveyor = Self { store, policy, ask, leftovers, memory, verdicts, entries, stale_at, took };
         surveyor.look_again().await?;
         warn_of_private(&surveyor.entries);
         Ok(surveyor)
@@ -91,20 +97,25 @@ impl<'a> Surveyor<'a> {
         let urls = self.store.urls().await?;
         // The fleet is asked about just what is judged, by one reading of the clock.
         let now = unix_seconds();
-        (self.ask)(&rule::judge(&versions, &urls, &self.policy, now), &mut self.policy);
+        self.entries = entries;
+        let mut plan = rule::judge(&versions, &urls, &self.policy, now);
+        plan.extend(self.unfinished().map(|(model, record)| Verdict::of_freed(model, record)));
+        (self.ask)(&plan, &mut self.policy);
         let mut verdicts = rule::judge(&versions, &urls, &self.policy, now);
 
         let before = mem::take(&mut self.verdicts);
         let before = BTreeMap::from_iter(before.iter().map(|it| (&it.version.model, it)));
-        for Verdict { version, fate, error, .. } in &mut verdicts {
-            let Entries { record: stored, is_closed, .. } = &entries[&version.model];
+        for Verdict { version, fate, error, hold, .. } in &mut verdicts {
+            let Entries { record: stored, is_closed, .. } = &self.entries[&version.model];
             match (*fate, before.get(&version.model)) {
                 (Fate::Free, Some(it))
                     if it.fate == Fate::Free && it.version.record.is_retired_as(&version.record) =>
                 {
                     error.clone_from(&it.error);
                 }
-                (Fate::Free, _) if self.took.is_some() => *fate = Fate::Wait,
+                (Fate::Free, before) if self.took.is_some() => {
+                    (*fate, *hold) = (Fate::Wait, before.and_then(|it| it.hold.clone()));
+                }
                 (Fate::Wait | Fate::Retire | Fate::Keep(Reason::Doubt), _) if *is_closed => {
                     *fate = Fate::Restore(Reason::Doubt);
                 }
@@ -118,23 +129,50 @@ impl<'a> Surveyor<'a> {
                 _ => {}
             }
         }
-        (self.verdicts, self.entries) = (verdicts, entries);
-        let going = BTreeSet::from_iter(self.going().map(|it| &it.model));
-        if going.is_empty() && self.unfinished().next().is_none() {
+        self.verdicts = verdicts;
+        self.find_leftovers().await
+    }
+
+    async fn find_leftovers(&mut self) -> Result<(), StoreError> {
+        let going = self.going().map(|it| (&it.model, &it.record));
+        let leaving = Vec::from_iter(going.chain(self.unfinished()).map(|it| (it.0.clone(), it.1.clone())));
+        self.leftovers.clear();
+        if leaving.is_empty() {
             return Ok(());
         }
         // A version that we may not read can lie in any folder.
-        let mut leaving = self.going().map(|it| &it.record).chain(self.unfinished().map(|it| it.1));
         if let Some(StoreError::Denied { path, .. }) = self.entries.values().find_map(|it| it.denial.as_ref())
-            && leaving.any(VersionRecord::has_upload)
+            && leaving.iter().any(|it| it.1.has_upload())
         {
             let cause =
                 "that version may need an upload that is due; run gc as one who may read every version";
             return Err(StoreError::Denied { path: path.clone(), cause: cause.into() });
         }
-        drop(leaving);
-        self.claims = Claims::of(self.store, self.entries.iter().filter(|it| !going.contains(it.0))).await?;
-        Ok(())
+        let mut going = BTreeSet::from_iter(self.going().map(|it| it.model.clone()));
+        let mut kept = Kept::new(self.store, &mut self.memory)?;
+        for (model, entries) in self.entries.iter().filter(|it| !going.contains(it.0)) {
+            kept.add(model, entries).await?;
+        }
+        // Only its record leads to an upload, so a version whose upload is needed stays. It may need others in turn.
+        loop {
+            let count = going.len();
+            for (model, record) in &leaving {
+                let verdict = self.verdicts.iter_mut().find(|it| it.version.model == *model);
+                if verdict.is_some() && !going.contains(model) {
+                    continue;
+                }
+                let leftovers = Leftovers::find(self.store, &mut kept, model, record).await?;
+                if let Some(verdict) = verdict.filter(|_| leftovers.hold.is_some() && record.has_upload()) {
+                    (verdict.fate, verdict.hold) = (Fate::Wait, leftovers.hold.clone());
+                    going.remove(model);
+                    kept.add(model, &self.entries[model]).await?;
+                }
+                self.leftovers.insert(model.clone(), leftovers);
+            }
+            if going.len() == count {
+                return Ok(());
+            }
+        }
     }
 
     /// The version stays, with all that it shares.
@@ -151,8 +189,15 @@ impl<'a> Surveyor<'a> {
         judged.filter_map(|(model, entries)| Some((model, entries.unfinished()?)))
     }
 
-    pub fn claims(&self) -> &Claims {
-        &self.claims
+    pub fn leftovers(&self, leaving: &ModelRef) -> &Leftovers {
+        &self.leftovers[leaving]
+    }
+
+    /// Why a version that is marked as freed must not lose its files yet.
+    pub fn objection(&self, model: &ModelRef, record: &VersionRecord) -> Option<Reason> {
+        let Policy { in_use, grace, is_too_soon, is_partial, .. } = &self.policy;
+        let is_in_doubt = grace.is_none() || *is_too_soon || *is_partial && record.has_upload();
+        in_use.contains(&model.digest).then_some(Reason::InUse).or(is_in_doubt.then_some(Reason::Doubt))
     }
 
     pub fn verdicts(&self) -> &[Verdict] {

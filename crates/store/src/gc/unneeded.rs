@@ -1,46 +1,87 @@
-//! What the owner of a freed version that was published in place may delete.
+//! What a version leaves when it is freed: uploads to delete, and paths that their owner may delete.
 //!
-//! People feed this list to `rm -r`. So it has only files that were published and still look it, and a folder only if that
-//! holds nothing else.
+//! People feed those paths to `rm -r`. So they are only files that were published and still look it, and a folder only if
+//! that holds nothing else.
 
 use std::collections::BTreeMap;
 
-use super::{Fate, Unneeded, Verdict, places::Claims};
-use crate::{PublishedVersion, Store, StoreError, layout::is_upload};
+use chainload_model::ModelRef;
 
-impl Store {
-    pub(super) async fn list_unneeded(&self, verdicts: impl Iterator<Item = &mut Verdict>, claims: &Claims) {
-        for Verdict { version, unneeded, .. } in verdicts.filter(|it| it.fate == Fate::Free) {
-            if let Err(error) = self.add_unneeded(version, claims, unneeded).await {
-                tracing::warn!("cannot list all the files that {} leaves: {error}", version.model.short());
+use super::{
+    Unneeded,
+    kept::Kept,
+    need::{Content, Need},
+};
+use crate::{Store, StoreError, VersionRecord, is_source, layout::is_upload};
+
+#[derive(Default)]
+pub struct Leftovers {
+    pub uploads: Vec<String>,
+    /// By folder, with their published sizes. A link has a size of its own.
+    in_place: BTreeMap<String, BTreeMap<String, Option<u64>>>,
+    /// Who needs which of its files. Then there are no others, so that all go together later, and none is forgotten.
+    pub hold: Option<String>,
+}
+
+impl Leftovers {
+    pub async fn find(
+        store: &Store,
+        kept: &mut Kept<'_>,
+        model: &ModelRef,
+        record: &VersionRecord,
+    ) -> Result<Self, StoreError> {
+        let (mut found, files) = (Self::default(), kept.files(model).await?.unwrap_or_default());
+        for place in record.places().filter(|it| !is_source(&it.folder)) {
+            if !kept.is_direct(&place.folder) {
+                continue;
+            }
+            for (name, content) in files.iter() {
+                let path = format!("{}/{name}", place.folder).trim_start_matches('/').to_owned();
+                let (is_link, is_ours) = (place.targets.contains_key(name), is_upload(&place.folder));
+                let way = path.rsplit_once('/').map_or("", |it| it.0);
+                if !kept.is_direct(if is_link && !is_ours { way } else { &path }) {
+                    continue;
+                }
+                match kept.need(&path, if is_link { Content::of_size(0) } else { *content }).await {
+                    Need::None if is_ours => found.uploads.push(path),
+                    Need::None => {
+                        let size = (!is_link).then_some(content.size());
+                        found.in_place.entry(place.folder.clone()).or_default().insert(path, size);
+                    }
+                    Need::Borrowed(other) if !store.files_at(&path).await?.is_empty() => {
+                        let hold = Some(format!("{} may need {path}", other.short()));
+                        return Ok(Self { hold, ..Self::default() });
+                    }
+                    Need::Borrowed(_) | Need::Shared => {}
+                }
             }
         }
+        Ok(found)
     }
 
-    async fn add_unneeded(
-        &self,
-        PublishedVersion { model, record, .. }: &PublishedVersion,
-        claims: &Claims,
-        unneeded: &mut Unneeded,
-    ) -> Result<(), StoreError> {
-        for place in claims.unneeded(record).filter(|it| !is_upload(&it.folder)) {
-            let Some(manifest) = self.manifest_unless_lost(model).await? else { break };
-            let folder = format!("{}/", place.folder);
-            let published = BTreeMap::from_iter(manifest.files().iter().map(|it| (&*it.path, it.size)));
-            let (own, others): (Vec<_>, Vec<_>) =
-                self.files_at(&folder).await?.into_iter().partition(|(path, found)| {
-                    let name = path.strip_prefix(&folder).unwrap_or_default();
-                    // A link has a size of its own.
-                    let is_alike = |&size| size == found.size || place.targets.contains_key(name);
-                    published.get(name).is_some_and(is_alike)
-                        && found.written_unix_seconds <= record.published_unix_seconds
-                });
-            if others.is_empty() && !own.is_empty() {
-                unneeded.folders.insert(place.folder.clone());
+    pub async fn list(&self, store: &Store, record: &VersionRecord) -> Result<Unneeded, StoreError> {
+        let mut unneeded = Unneeded::default();
+        for (folder, published) in &self.in_place {
+            let mut found = BTreeMap::new();
+            // The store's root is never listed.
+            let tops = if folder.is_empty() {
+                published.keys().cloned().collect()
+            } else {
+                vec![format!("{folder}/")]
+            };
+            for top in tops {
+                found.extend(store.files_at(&top).await?);
+            }
+            let (own, others): (Vec<_>, Vec<_>) = found.into_iter().partition(|(path, found)| {
+                published.get(path).is_some_and(|size| size.is_none_or(|it| it == found.size))
+                    && found.written_unix_seconds <= record.published_unix_seconds
+            });
+            if others.is_empty() && !own.is_empty() && !folder.is_empty() {
+                unneeded.folders.insert(folder.clone());
             } else {
                 unneeded.files.extend(own.into_iter().map(|it| it.0));
             }
         }
-        Ok(())
+        Ok(unneeded)
     }
 }

@@ -104,6 +104,10 @@ impl Uses {
         Ok(uses)
     }
 
+    pub fn is_partial(&self) -> bool {
+        !self.attendance.silent.is_empty()
+    }
+
     pub fn ensure_whole(&self, share: Share) -> anyhow::Result<()> {
         let whole = ensure_whole(&self.attendance, &Targets::default(), share);
         if self.attendance.silent.is_empty() {

@@ -3,6 +3,7 @@
 mod doubts;
 mod faults;
 mod gateway;
+mod needs;
 mod tag_faults;
 
 use std::{
