@@ -22,6 +22,34 @@ Its own are then deleted, so that they cannot come back. Another name's are left
 
 **Cost.** A rename needs one step by hand. A damaged list is no longer mended from a spare: commands fail, and pinned copies stay, until `forget`.
 
+## One state, with whole spares
+
+0.4.0 kept the pins, what was obeyed and the record in three files, in up to two folders that it guessed at each start. Five bugs came of it
+([F100](bugs/F100-state-dir-is-ignored.md) to [F104](bugs/F104-state-lies-only-in-the-disk-tier.md), and [K6](bugs/K6-state-directory-loses-pins.md)).
+
+| choice | options | verdict |
+| --- | --- | --- |
+| Files | Three, each with spares | A move or a restore can still part them. |
+| | One, in which the record and what was obeyed are opaque notes | Chosen. A pin now writes the record too, which is usually a few kB and at most 1 MB. |
+| Two copies that differ | Join them entry by entry, as 0.3.0 did | It needs a rule for each kind of entry, and for lists that were begun apart. `join` now serves only the migration from 0.3.0. |
+| | The higher count of writes wins | A restored copy that starts before the disk is mounted is written, and overtakes the true one. |
+| | The later last command wins, and then the count | Chosen. |
+| A list that was begun apart | The newer wins | One start without `--state-dir` leaves an empty, newer list. |
+| | It replaces only one that has had no command | Chosen. If the loser had pins, the tiers' stamps still say so. |
+| Whose a spare is | An `owner` file in each place | A rename would need a step for each. |
+| | Its name is a hash of the owner | Chosen. Nothing is guessed: a spare under another name is never read. |
+| The disk tier's spare | Inside the tier's folder | It would count against the cap. |
+| | `state` under `--disk-dir` | Chosen. That and the default folder are where 0.4.0 may have had its list, so the migration is the same code. |
+| A spare that fails or hangs | Fail the command | A bad cache disk would stop every `pin`. |
+| | Wait 2 s, and repair it at the next look | Chosen. |
+| An overlay | Look at its upper layer | A container's lies on a disk, and still goes with the container. |
+| | Never lasts | Chosen. The default folder stays where 0.4.0 had it, so those pins carry over. |
+
+**Cost.** A change is synced in up to four files, three of them in parallel, and a change of the record is one too. An agent with no registry fails `prefetch` and `apply` while it cannot write its state.
+An agent in a container that mounts only `--disk-dir` refuses `pin`.
+
+**What cannot be known.** A node with one lasting place and no registry, whose directory is deleted or restored across a reboot, has nothing left that could tell it so.
+
 ## Details as of 0.4.0
 
 Rare cases and exact figures that [the manual](../docs/concepts/tiers.md) leaves out.

@@ -24,7 +24,7 @@ use crate::{
     report::Reporter,
     resolve::Resolver,
     rollout::Rollouts,
-    state_dir::make_own_dir,
+    state_dir::{Notes, make_own_dir},
 };
 
 /// The state is kept on a disk, which may hang.
@@ -68,13 +68,16 @@ impl Agent {
             warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
         });
         let state_trouble = state_dir.as_ref().err().map(ToString::to_string);
-        let registry = Registry::start(RegistryConfig {
-            me: Peer { node: node.clone(), domain: domain.clone(), addr },
-            labels: config.labels.clone(),
-            security: config.security.clone(),
-            backend: config.registry.clone(),
-            state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
-        });
+        let registry = Registry::start_with(
+            RegistryConfig {
+                me: Peer { node: node.clone(), domain: domain.clone(), addr },
+                labels: config.labels.clone(),
+                security: config.security.clone(),
+                backend: config.registry.clone(),
+                state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
+            },
+            Some(Arc::new(Notes(cache.manage()))),
+        );
         let registry = match registry {
             Err(RegistryError::File { path, cause }) if matches!(config.registry, Backend::Directory(_)) => {
                 bail!("cannot use {} (--registry-dir): {cause}", path.display())
@@ -143,14 +146,8 @@ impl Agent {
             ration: Default::default(),
             spare_calls: Default::default(),
         };
-        let orders = Orders::new(
-            me.clone(),
-            security.clone(),
-            registry.clone(),
-            cache.clone(),
-            manager.clone(),
-            &config.tiers.pins.list,
-        );
+        let orders =
+            Orders::new(me.clone(), security.clone(), registry.clone(), cache.clone(), manager.clone());
         let commander = Commander {
             me: me.clone(),
             security: security.clone(),

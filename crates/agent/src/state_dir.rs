@@ -1,4 +1,4 @@
-//! Where an agent remembers its pins and its peers through a reboot.
+//! Where an agent keeps what it has confirmed, and what it can learn again.
 
 use std::{
     env,
@@ -6,17 +6,16 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf, absolute},
-    time::Duration,
 };
 
-use chainload_cache::{PinFiles, is_lost_in_a_reboot};
+use chainload_cache::{
+    ManageError, Manager, PinFiles, is_emptied_at_boot, is_in_memory, is_lost_in_a_reboot,
+};
 use chainload_model::Digest;
-use rustix::{fs::statfs, process::geteuid, system::uname};
+use chainload_registry::{RegistryError, memory::Shelf};
+use rustix::{process::geteuid, system::uname};
 
 const LIST: &str = "pins.json";
-const OVERLAY: u32 = 0x794c_7630;
-/// A disk that takes longer to say what it is hangs, and so is no tmpfs.
-const DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The folder for what can be learnt again, and the files for pins.
 pub fn state_places(
@@ -27,18 +26,15 @@ pub fn state_places(
     may_be_volatile: bool,
 ) -> io::Result<(PathBuf, PinFiles)> {
     let (fixed, socket) = (absolute(lasting_state_dir(socket))?, absolute(socket)?);
-    let dir = absolute(
-        given.map(PathBuf::from).or(is_disk_on.then(|| disk_dir.join("state"))).unwrap_or(fixed.clone()),
-    )?;
-    // A disk tier may come back late, empty or old, so the pins lie there only for want of a place that lasts.
-    let is_with_the_tier = dir == absolute(disk_dir.join("state"))?;
-    // `--disk-dir` may have been added or dropped since, and a list stays where it was begun.
-    let is_apart = match dir.ends_with("state").then(|| (has_list(&fixed), has_list(&dir))) {
-        Some((true, false)) => true,
-        Some((false, true)) => false,
-        _ => is_with_the_tier,
-    };
-    let folder = if is_apart && !outlasts(&dir, &fixed) { &fixed } else { &dir };
+    let on_disk = is_disk_on.then(|| absolute(disk_dir.join("state"))).transpose()?;
+    let folder = absolute(given.unwrap_or(&fixed))?;
+    let dir = on_disk.clone().filter(|_| given.is_none()).unwrap_or(folder.clone());
+    let other_places =
+        [Some(fixed.clone()).filter(|it| !is_in_memory(it) || it.join(LIST).exists()), on_disk]
+            .into_iter()
+            .flatten();
+    let is_only_in_a_tier =
+        is_disk_on && folder.starts_with(absolute(disk_dir)?) && is_lost_in_a_reboot(&fixed);
 
     let (name, mut machine) = (name_for(&socket), machine());
     if given.is_none() && users_state_dir().is_some_and(|it| fixed.starts_with(it)) {
@@ -47,6 +43,8 @@ pub fn state_places(
     let old_list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
         list: folder.join(LIST),
+        other_places: other_places.filter(|it| *it != folder).collect(),
+        is_only_in_a_tier,
         owner: format!("node {node} at {}", socket.display()),
         may_be_volatile,
         old_lists: [fixed.join(format!("spare-{old_list}")), dir.join(&old_list)],
@@ -55,17 +53,22 @@ pub fn state_places(
     Ok((dir, pins))
 }
 
-fn has_list(dir: &Path) -> bool {
-    let list = dir.join(LIST);
-    chainload_watchdog::within(DISK_TIMEOUT, move || list.exists()).unwrap_or(false)
-}
+/// The registry keeps the fleet's record among the notes that last as the pins do.
+pub struct Notes(pub Manager);
 
-/// Whether `dir` lasts, while `other` goes with a reboot or with its container.
-fn outlasts(dir: &Path, other: &Path) -> bool {
-    let (dir, kind) =
-        (dir.to_owned(), other.ancestors().find_map(|it| statfs(it).ok()).map(|it| it.f_type as u32));
-    (is_lost_in_a_reboot(other) || kind == Some(OVERLAY))
-        && chainload_watchdog::within(DISK_TIMEOUT, move || !is_lost_in_a_reboot(&dir)).unwrap_or(true)
+impl Shelf for Notes {
+    fn get(&self, name: &str) -> Option<String> {
+        self.0.note(name)
+    }
+
+    fn put(&self, name: &'static str, text: String) -> Result<(), RegistryError> {
+        self.0.set_note(name, text).map_err(|error| match error {
+            ManageError::OutcomeUnknown(..) => {
+                RegistryError::Unconfirmed(RegistryError::Invalid(error.to_string()).into())
+            }
+            _ => RegistryError::Invalid(error.to_string()),
+        })
+    }
 }
 
 /// A folder that no flag but `--socket` moves. If the socket is under `/run`, as by default, this is in the
@@ -81,7 +84,7 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
     let places = [Some(PathBuf::from("/var/lib")), users_state_dir()].into_iter().flatten();
     // One that has become read-only still has the pins.
     let is_usable = |dir: &PathBuf| {
-        !is_lost_in_a_reboot(dir)
+        !is_emptied_at_boot(dir)
             && chainload_paths::make_dirs(dir)
                 .and_then(fs::metadata)
                 .is_ok_and(|it| it.uid() == geteuid().as_raw())
@@ -126,15 +129,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_list_of_pins_stays_put_when_the_disk_tiers_folder_is_added_or_dropped() -> io::Result<()> {
-        for disks in [["disk", "other"], ["other", "disk"]] {
-            let root = tempfile::tempdir()?;
-            let (state, socket) = (root.path().join("disk/state"), root.path().join("socket"));
-            let list = |disk| state_places(Some(&state), (&root.path().join(disk), true), &socket, "n", true);
-            let first = list(disks[0])?.1.list;
-            fs::create_dir_all(first.parent().expect("it is in a folder"))?;
-            fs::write(&first, "")?;
-            assert_eq!(list(disks[1])?.1.list, first);
+    fn the_list_lies_in_the_given_folder_whatever_its_name_and_whatever_lies_elsewhere() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let (state, socket) = (root.path().join("disk/state"), root.path().join("socket"));
+        fs::create_dir(root.path().join("socket.state"))?;
+        fs::write(root.path().join("socket.state").join(LIST), "")?;
+        for disk in ["disk", "other"] {
+            let pins = state_places(Some(&state), (&root.path().join(disk), true), &socket, "n", true)?.1;
+            assert_eq!(pins.list, state.join(LIST));
         }
         Ok(())
     }

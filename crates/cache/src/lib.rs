@@ -73,7 +73,7 @@ pub use load::fill::{Fill, SealError};
 pub use load::late_room::LateRoom;
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
-pub use pins::is_lost_in_a_reboot;
+pub use pins::{is_emptied_at_boot, is_in_memory, is_lost_in_a_reboot};
 pub use recovery::prover::Prover;
 pub use recovery::scrub::Scrubber;
 pub use recovery::sentinel::Sentinel;

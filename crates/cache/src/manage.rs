@@ -117,6 +117,16 @@ impl Manager {
         self.pins.trouble()
     }
 
+    /// What the agent has kept with the pins under this name.
+    pub fn note(&self, name: &str) -> Option<String> {
+        self.pins.view.lock().list.notes.get(name).cloned()
+    }
+
+    /// It lasts just as the pins do. Blocks, but not for long.
+    pub fn set_note(&self, name: &'static str, text: String) -> Result<(), ManageError> {
+        self.pins.change(move |list, _, _| _ = list.notes.insert(name.into(), text))
+    }
+
     /// Why the node may have pins, leases or copies that a later call of [`Self::versions`] leaves out.
     pub fn cannot_vouch(&self) -> Option<String> {
         if let Some(trouble) = self.pins_trouble() {

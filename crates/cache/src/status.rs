@@ -95,7 +95,8 @@ pub enum ManageError {
     )]
     StateIsAnothers(PathBuf, String),
     #[error(
-        "a reboot would lose the list of pins, {}; give the agent a --state-dir on a disk, or --allow-volatile-pins",
+        "a reboot would lose the list of pins, {}, or leave it only under --disk-dir; give the agent a --state-dir on a \
+         disk, outside any overlay and --disk-dir, or --allow-volatile-pins",
         .0.display()
     )]
     StateIsVolatile(PathBuf),

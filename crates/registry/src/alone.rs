@@ -1,17 +1,42 @@
-//! The registry of an agent that has none. Its record lasts until it stops.
+//! The registry of an agent that has none. Its record is on the node's shelf, so a change lasts once it is confirmed.
+
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use chainload_wire::Security;
 use parking_lot::Mutex;
 
 use crate::{
     Peer, RegistryError, Roster,
     driver::{Driver, Stored},
+    keeper::date,
+    memory::{Shelf, apart},
     publisher::Reporter,
+    record::{Replica, seal},
 };
 
+const NOTE: &str = "own-record";
+/// A shelf that was away may bring a record.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+
 pub struct Alone {
-    pub me: Peer,
-    pub stored: Mutex<Stored>,
+    me: Peer,
+    shelf: Option<Arc<dyn Shelf>>,
+    /// The record while the shelf has none. So nothing is written until there is a command to keep.
+    text: Arc<Mutex<String>>,
+    turn: Arc<Mutex<()>>,
+}
+
+impl Alone {
+    pub fn new(me: Peer, shelf: Option<Arc<dyn Shelf>>) -> Self {
+        let blank = Replica::recall(&[], &[], None).proposal(date(), fastrand::u32(..));
+        let text = Arc::new(seal::close(&blank, "", &Security::default()).into());
+        Self { me, shelf, text, turn: Arc::default() }
+    }
+
+    fn text(shelf: &Option<Arc<dyn Shelf>>, text: &Mutex<String>) -> String {
+        shelf.as_ref().and_then(|it| it.get(NOTE)).unwrap_or_else(|| text.lock().clone())
+    }
 }
 
 #[async_trait]
@@ -21,7 +46,10 @@ impl Driver for Alone {
     }
 
     async fn take_part(&self, _: &Peer, reporter: &Reporter) {
-        reporter.stored(&self.stored.lock().text);
+        loop {
+            reporter.stored(&Self::text(&self.shelf, &self.text));
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
     }
 
     async fn leave(&self) {}
@@ -39,15 +67,23 @@ impl Driver for Alone {
     }
 
     async fn read(&self) -> Result<Stored, RegistryError> {
-        Ok(self.stored.lock().clone())
+        let text = Self::text(&self.shelf, &self.text);
+        Ok(Stored { revision: text.clone(), text })
     }
 
     async fn swap(&self, revision: &str, text: String) -> Result<bool, RegistryError> {
-        let mut stored = self.stored.lock();
-        let is_current = stored.revision == revision;
-        if is_current {
-            *stored = Stored { revision: text.clone(), text };
-        }
-        Ok(is_current)
+        let (shelf, own, turn, revision) =
+            (self.shelf.clone(), self.text.clone(), self.turn.clone(), revision.to_owned());
+        apart(move || {
+            let _turn = turn.lock();
+            let is_current = Self::text(&shelf, &own) == revision;
+            match shelf {
+                Some(shelf) if is_current => shelf.put(NOTE, text)?,
+                None if is_current => *own.lock() = text,
+                _ => {}
+            }
+            Ok(is_current)
+        })
+        .await
     }
 }

@@ -18,7 +18,7 @@ use tokio::{
 use crate::{
     RegistryError,
     driver::Driver,
-    memory::{self, RECALL_TIMEOUT},
+    memory::{self, RECALL_TIMEOUT, Shelf},
     publisher::Reporter,
     record::{EarlierMemory, Edit, FleetId, Memory, Record, Replica, Wishes, seal},
 };
@@ -37,6 +37,7 @@ const MOST_RACES: u64 = 200;
 pub struct Keeper {
     driver: Arc<dyn Driver>,
     security: Security,
+    shelf: Option<Arc<dyn Shelf>>,
     state: Mutex<State>,
     /// `None` until the registry has answered, since what we remember may have been ended meanwhile.
     pub wishes: watch::Sender<Option<Wishes>>,
@@ -56,16 +57,19 @@ struct State {
 
 impl Keeper {
     /// Blocks, but not for long.
-    pub fn new(driver: Arc<dyn Driver>, security: Security, state_dir: Option<&PathBuf>) -> Self {
-        let recall = |dir: &PathBuf| {
-            let earlier = || serde_json::from_slice::<EarlierMemory>(&memory::read(dir, EARLIER_FILE)??).ok();
-            let found = memory::read(dir, FILE)?;
-            found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode::<Memory>(&it))
-        };
-        let replica = Replica::recall(&driver.addresses(), &security.seals(b""), state_dir.and_then(recall));
+    pub fn new(
+        driver: Arc<dyn Driver>,
+        security: Security,
+        shelf: Option<Arc<dyn Shelf>>,
+        state_dir: Option<&PathBuf>,
+    ) -> Self {
+        let earlier = || serde_json::from_str::<EarlierMemory>(&state_dir?.get(EARLIER_FILE)?).ok();
+        let found = shelf.as_ref().and_then(|it| it.get(FILE)).or_else(|| state_dir?.get(FILE));
+        let found = found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode(&it));
+        let replica = Replica::recall(&driver.addresses(), &security.seals(b""), found);
         let state = State { replica, counted: Instant::now(), heard: String::new(), stored: None }.into();
         let (wishes, changes, saved) = Default::default();
-        Self { driver, security, state, wishes, changes, saved }
+        Self { driver, security, shelf, state, wishes, changes, saved }
     }
 
     pub fn fleet(&self) -> Option<FleetId> {
@@ -81,8 +85,8 @@ impl Keeper {
     }
 
     /// Never returns.
-    pub async fn run(&self, reporter: &Reporter, state_dir: Option<PathBuf>) {
-        tokio::join!(self.listen(reporter), self.repair(reporter), self.keep_saved(state_dir));
+    pub async fn run(&self, reporter: &Reporter) {
+        tokio::join!(self.listen(reporter), self.repair(reporter), self.keep_saved());
     }
 
     pub async fn read(&self) -> Result<Wishes, RegistryError> {
@@ -125,6 +129,7 @@ impl Keeper {
                     sleep(Duration::from_millis(fastrand::u64(..10 * race.min(50)))).await;
                     continue;
                 }
+                Err(error) if self.driver.addresses().is_empty() => return Err(error),
                 Err(error) => {
                     let found = self.driver.read().await.ok().and_then(|it| self.hear(&it.text));
                     if !found.is_some_and(|it| it.shows(&edit) && !self.is_behind()) {
@@ -199,7 +204,7 @@ impl Keeper {
         loop {
             // A restore may undo what we have read or written before the driver sees it, and so leave it nothing to report.
             let text = reported.borrow().as_ref().filter(|it| **it != self.state.lock().heard).cloned();
-            if let Some(text) = text.filter(|_| !self.driver.addresses().is_empty()) {
+            if let Some(text) = text {
                 self.hear(&text);
             }
             if self.is_behind() {
@@ -223,20 +228,35 @@ impl Keeper {
         }
     }
 
-    async fn keep_saved(&self, dir: Option<PathBuf>) {
-        let (mut changes, mut has_warned) = (self.changes.subscribe(), false);
+    async fn keep_saved(&self) {
+        let Some(shelf) = &self.shelf else {
+            self.saved.send_replace(u64::MAX);
+            return;
+        };
+        let (mut changes, mut has_warned, mut kept) = (self.changes.subscribe(), false, shelf.get(FILE));
         loop {
-            let count = *changes.borrow_and_update();
-            let known = self.state().replica.memory(self.security.seals(b""));
-            let bytes = known.filter(|_| count > 0).as_ref().map(memory::encode);
-            let mut pause = Duration::MAX;
-            if let Some((dir, bytes)) = dir.clone().zip(bytes)
-                && let Err(error) = memory::save(dir, FILE, bytes).await
+            let (count, seals, found) =
+                (*changes.borrow_and_update(), self.security.seals(b""), shelf.get(FILE));
+            // It has come back, or has taken a write that seemed to fail.
+            if let Some(it) =
+                found.as_ref().filter(|_| found != kept).and_then(|it| memory::decode::<Memory>(it))
             {
-                if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(%error, "cannot keep the fleet's record for a restart");
+                self.state().replica.take_in(&seals, it);
+            }
+            kept = found;
+            let text = self.state().replica.memory(seals).filter(|_| count > 0).as_ref().map(memory::encode);
+            let mut pause = Duration::MAX;
+            if let Some(text) = text.filter(|it| Some(it) != kept.as_ref()) {
+                let (shelf, copy) = (shelf.clone(), text.clone());
+                match memory::apart(move || shelf.put(FILE, copy)).await {
+                    Ok(()) => kept = Some(text),
+                    Err(error) => {
+                        if !std::mem::replace(&mut has_warned, true) {
+                            tracing::warn!(%error, "cannot keep the fleet's record for a restart");
+                        }
+                        pause = AFTER_A_FAILURE;
+                    }
                 }
-                pause = AFTER_A_FAILURE;
             }
             self.saved.send_replace(count);
             _ = timeout(pause, changes.changed()).await;

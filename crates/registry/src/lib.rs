@@ -33,6 +33,7 @@ use crate::{
     etcd::Etcd,
     keeper::Keeper,
     kubernetes::Kubernetes,
+    memory::Shelf,
     peer::{MAX_PEERS, check_label, escape, unescape},
     publisher::{Reporter, Term},
 };
@@ -56,7 +57,7 @@ pub struct RegistryConfig {
     /// Its secret seals the record.
     pub security: Security,
     pub backend: Backend,
-    /// Where the last view and the record are remembered across restarts.
+    /// Where the last view and, with no other shelf, the record are remembered across restarts.
     pub state_dir: Option<PathBuf>,
 }
 
@@ -88,7 +89,16 @@ struct Inner {
 impl Registry {
     /// Joins in the background, on the current runtime. Fails only for a bad configuration.
     pub fn start(config: RegistryConfig) -> Result<Self, RegistryError> {
-        let RegistryConfig { me, labels, security, backend, state_dir } = config;
+        let shelf = config.state_dir.clone().map(|it| Arc::new(it) as _);
+        Self::start_with(config, shelf)
+    }
+
+    /// The same, but the record is kept on this shelf. One that the state folder has is moved there.
+    pub fn start_with(
+        config: RegistryConfig,
+        mut shelf: Option<Arc<dyn Shelf>>,
+    ) -> Result<Self, RegistryError> {
+        let RegistryConfig { me, labels, mut security, backend, state_dir } = config;
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| !matches!(backend, Backend::Alone));
@@ -101,14 +111,16 @@ impl Registry {
             Backend::Directory(path) => Arc::new(Directory::open(path)?),
             Backend::Alone => {
                 reporter.listed(View::alone(&me), Term::default());
-                Arc::new(Alone { me: me.clone(), stored: Default::default() })
+                // Nobody else writes its record, which must outlast a change of secret.
+                security = Security::default();
+                Arc::new(Alone::new(me.clone(), shelf.take()))
             }
         };
-        let keeper = Arc::new(Keeper::new(driver.clone(), security, state_dir.as_ref()));
+        let keeper = Arc::new(Keeper::new(driver.clone(), security, shelf, state_dir.as_ref()));
         let membership = tokio::spawn({
             let (me, driver, keeper, reporter) =
                 (me.clone(), driver.clone(), keeper.clone(), reporter.clone());
-            async move { tokio::join!(driver.take_part(&me, &reporter), keeper.run(&reporter, state_dir)) }
+            async move { tokio::join!(driver.take_part(&me, &reporter), keeper.run(&reporter)) }
         });
         Ok(Self(Arc::new(Inner {
             me,

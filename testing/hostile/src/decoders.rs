@@ -150,7 +150,7 @@ fn catalog_seeds() -> Vec<Vec<u8>> {
 
 fn peers(bytes: &[u8]) -> bool {
     let sealed = [format!("{}\n", Digest::of(bytes)).as_bytes(), bytes].concat();
-    let view = memory::decode::<View>(bytes).or_else(|| memory::decode(&sealed));
+    let view = [bytes, &sealed].into_iter().find_map(|it| memory::decode::<View>(str::from_utf8(it).ok()?));
     view.inspect(|view| assert_eq!(memory::decode::<View>(&memory::encode(view)).as_ref(), Some(view)))
         .is_some()
 }
@@ -159,7 +159,7 @@ fn peers_seeds() -> Vec<Vec<u8>> {
     let peer =
         |addr: &str| Peer { node: "n".into(), domain: "d".into(), addr: addr.parse().expect("an address") };
     let view = View { members: vec![peer("10.0.0.1:7400")], seats: vec![peer("[::1]:7400")] };
-    vec![memory::encode(&view), json!(view).to_string().into_bytes()]
+    vec![memory::encode(&view).into_bytes(), json!(view).to_string().into_bytes()]
 }
 
 /// What the seeds' first frames decode to.

@@ -4,7 +4,6 @@
 
 use std::{
     collections::HashMap,
-    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -32,7 +31,7 @@ use crate::{
     },
 };
 
-const FILE: &str = "obeyed";
+const NOTE: &str = "obeyed";
 /// Readers and operators change the cache without a word to us.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
@@ -48,8 +47,6 @@ pub struct Orders {
     registry: Registry,
     cache: Cache,
     manager: Manager,
-    /// That of the pins, so that what was obeyed is lost only with them.
-    folder: Option<PathBuf>,
     obeyed: Mutex<Obeyed>,
     /// A local act has changed what is obeyed.
     news: Notify,
@@ -67,18 +64,9 @@ struct Try {
 }
 
 impl Orders {
-    /// With no registry, its orders end with the agent.
-    pub fn new(
-        me: Member,
-        security: Security,
-        registry: Registry,
-        cache: Cache,
-        manager: Manager,
-        pins: &Path,
-    ) -> Self {
-        let folder = pins.parent().filter(|_| registry.is_shared()).map(PathBuf::from);
+    pub fn new(me: Member, security: Security, registry: Registry, cache: Cache, manager: Manager) -> Self {
         let (obeyed, news, tries, saved) = Default::default();
-        Self { me, security, registry, cache, manager, folder, obeyed, news, tries, saved }
+        Self { me, security, registry, cache, manager, obeyed, news, tries, saved }
     }
 
     /// Without a secret anybody could have written an order, so only those count that a peer asks about.
@@ -178,15 +166,18 @@ impl Orders {
         if act == Local::Pin && self.cache.manifest(digest).is_none() {
             return;
         }
-        let date = date();
+        let date = if self.registry.is_shared() { date() } else { 0 };
         self.registry.number_above(date);
-        if self.registry.is_connected() {
+        if self.registry.is_shared() && self.registry.is_connected() {
             _ = timeout(LOCAL_TIMEOUT, self.registry.edit(|_| ())).await;
         }
         let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of);
         wanted.inspect(|it| self.obeyed.lock().hear(it));
         self.obeyed.lock().handle_local(act, digest, date);
-        self.sync().await;
+        self.news.notify_one();
+        if self.registry.is_shared() {
+            self.sync().await;
+        }
     }
 
     /// A reader's load overrides the evictions so far, unless one is waiting here. It does not wait for the disk.
@@ -228,29 +219,23 @@ impl Orders {
     /// Reads what was obeyed before a restart, and writes what has been since. Returns whether the folder has it all.
     /// If not, those orders are carried out again after a restart.
     async fn sync(&self) -> bool {
-        let Some(dir) = self.folder.clone() else { return true };
         let sync = async {
             let mut saved = self.saved.clone().lock_owned().await;
             // The folder may be away, or another agent's.
             if self.cache.manage().pins_trouble().is_some() {
                 return false;
             }
-            if saved.is_none() {
-                let dir = dir.clone();
-                let Ok(Some(found)) = chainload_cache::apart(move || memory::read(&dir, FILE)).await else {
-                    return false;
-                };
-                self.obeyed
-                    .lock()
-                    .take_in(saved.insert(found.and_then(|it| memory::decode(&it)).unwrap_or_default()));
+            let manager = self.cache.manage();
+            let found = manager.note(NOTE).and_then(|it| memory::decode(&it)).unwrap_or_default();
+            if saved.as_ref() != Some(&found) {
+                self.obeyed.lock().take_in(saved.insert(found));
             }
             let obeyed = self.obeyed.lock().clone();
             if saved.as_ref() != Some(&obeyed) {
-                // In a task, so that a write that we stop waiting for is not overtaken.
-                let write = async move {
-                    memory::save(dir, FILE, memory::encode(&obeyed)).await.map(|()| *saved = Some(obeyed))
-                };
-                if let Ok(Err(error)) = tokio::spawn(write).await {
+                // It keeps the lock, so that a write that we stop waiting for is not overtaken.
+                let write =
+                    move || manager.set_note(NOTE, memory::encode(&obeyed)).map(|()| *saved = Some(obeyed));
+                if let Err(error) = chainload_cache::apart(write).await.unwrap_or_else(|it| Err(it.into())) {
                     tracing::warn!(%error, "cannot remember which fleet commands were carried out");
                     return false;
                 }

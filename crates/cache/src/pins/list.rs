@@ -1,7 +1,7 @@
-//! The list of pins, and of the tier folders that a node has used. No I/O.
+//! All that a node has confirmed: its pins and evictions, the tier folders that it has used, and its agent's notes. No I/O.
 //!
-//! Each entry has a time, and any two copies are joined by keeping the later of each entry. A new entry is later than
-//! all that its list has, whatever the date, so the date only orders what was written apart.
+//! Of two copies, the newer is taken whole. Each entry has a time, and a new one is later than all that its list has,
+//! whatever the date.
 //!
 //! A folder is stamped with the time up to which it has heard. If it is behind the list, it gives up what was evicted
 //! since. If it is ahead, the list is lost or old, and nothing is confirmed until it is back.
@@ -25,6 +25,12 @@ pub(crate) type Here = BTreeMap<Tier, Seen>;
 pub(crate) struct List {
     /// The same in all copies of one list.
     began: Option<Time>,
+    /// How often it has been written. 0.4.0 did not count.
+    #[serde(default)]
+    pub number: u64,
+    /// What the agent must neither lose nor keep apart from the pins, by name.
+    #[serde(default)]
+    pub notes: BTreeMap<String, String>,
     clock: Time,
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
@@ -94,7 +100,25 @@ impl List {
         }
     }
 
+    /// Takes a newer copy whole, and returns whether it did. A list that was begun apart takes the place only of one that
+    /// has had no command. A start alone makes no copy the newer, since a restored one is started too.
+    pub fn take_if_newer(&mut self, other: Self) -> bool {
+        let rank = |it: &Self| (it.last_command(), it.number, it.clock);
+        let is_newer = (self.began == other.began || self.last_command() == 0) && rank(&other) > rank(self);
+        if is_newer {
+            *self = Self { clock: self.clock.max(other.clock), ..other };
+        }
+        is_newer
+    }
+
+    fn last_command(&self) -> Time {
+        let commands = self.commands.values().map(|it| it.0);
+        commands.chain(self.evictions.values().copied()).fold(self.folders_from, Time::max)
+    }
+
+    /// Adds what releases up to 0.3.0 kept, which was written in several places, by keeping the later of each entry.
     pub fn join(&mut self, mut other: Self) {
+        let (number, notes) = (self.number, std::mem::take(&mut self.notes));
         if self.unpins_from < other.unpins_from {
             std::mem::swap(self, &mut other);
         }
@@ -105,6 +129,7 @@ impl List {
         keep_later(&mut self.evictions, other.evictions);
         keep_later(&mut self.evicted_ids, other.evicted_ids);
         keep_later(&mut self.folders, other.folders);
+        (self.number, self.notes) = (number, notes);
         self.began = self.began.max(other.began);
         self.clock = self.clock.max(other.clock);
         self.evictions_from = self.evictions_from.max(other.evictions_from);

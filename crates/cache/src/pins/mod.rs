@@ -1,4 +1,4 @@
-//! Pins are one synced file in the state folder. [`list`] has the rules, and this runs them on files.
+//! A node's state is one synced file in the state folder, with [`spares`]. [`list`] has the rules, and this runs them on files.
 //!
 //! The folder has one [`owner`]. A change is written before it counts, so a crash loses nothing that was confirmed.
 
@@ -7,6 +7,7 @@ mod import;
 pub(crate) mod list;
 mod old_lists;
 mod owner;
+mod spares;
 mod stamp;
 
 use std::{
@@ -21,8 +22,11 @@ use std::{
 use chainload_model::{Digest, ModelRef, Tier};
 use parking_lot::Mutex;
 
-pub use self::file::is_lost_in_a_reboot;
-use self::list::{Here, List, Time};
+pub use self::file::{is_emptied_at_boot, is_in_memory, is_lost_in_a_reboot};
+use self::{
+    list::{Here, List, Time},
+    spares::Spares,
+};
 use crate::{
     ManageError, PinFiles,
     disk::{STALL_TIMEOUT, SYNC_TIMEOUT, hangs},
@@ -37,8 +41,9 @@ const IDLE_TICKS: u64 = 10;
 pub(crate) struct Pins {
     pub files: PinFiles,
     memory: Vec<(Tier, TierPath)>,
-    /// Held for I/O, which may hang.
-    turn: Mutex<()>,
+    spares: Spares,
+    /// Held for I/O, which may hang. It has the file as it was last written.
+    turn: Mutex<Arc<Vec<u8>>>,
     /// Never held for I/O.
     pub view: Mutex<View>,
 }
@@ -47,6 +52,8 @@ pub(crate) struct Pins {
 pub(crate) struct View {
     pub list: List,
     pub here: Here,
+    /// What the folders had of 0.2.0's pins. It is added to whichever list is taken.
+    imported: List,
     /// The folders that have caught up, and so may be stamped.
     caught_up: BTreeMap<Tier, TierPath>,
     /// Of the copies of each version that the folders had when they were taken up.
@@ -82,6 +89,18 @@ impl From<io::Error> for Trouble {
 }
 
 impl View {
+    fn take_if_newer(&mut self, found: List) {
+        let mut own = std::mem::take(&mut self.list);
+        // What was imported alone is no list yet.
+        if own.is_blank() && !found.is_blank() {
+            own = List::default();
+        }
+        if own.take_if_newer(found) {
+            own.join(self.imported.clone());
+        }
+        self.list = own;
+    }
+
     /// Two threads may take up one disk, and the slower must then leave it alone.
     fn has_caught_up(&self, tier: Tier) -> bool {
         self.caught_up.get(&tier).is_some_and(|root| !root.is_stale())
@@ -91,7 +110,13 @@ impl View {
 impl Pins {
     pub fn new(files: PinFiles, tiers: &Tiers) -> Arc<Self> {
         let memory = Tier::MEMORY.into_iter().filter_map(|it| Some((it, tiers.root(it)?.clone()))).collect();
-        Arc::new(Self { files, memory, turn: Mutex::default(), view: Mutex::default() })
+        Arc::new(Self {
+            spares: Spares::new(&files),
+            files,
+            memory,
+            turn: Mutex::default(),
+            view: Mutex::default(),
+        })
     }
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
@@ -106,6 +131,7 @@ impl Pins {
             return root.require_fresh();
         }
         for (digest, (at, name)) in old_pins {
+            view.imported.import(digest, at, name.clone());
             view.list.import(digest, at, name);
         }
         for (id, digest) in names.iter().filter_map(|it| owner_of(it)) {
@@ -213,10 +239,7 @@ impl Pins {
         edit: impl FnOnce(&mut List, &Here, Time) -> T + Send + 'static,
     ) -> Result<T, Trouble> {
         let pins = self.clone();
-        let work = move || {
-            let _turn = pins.turn.try_lock_for(timeout / 2).ok_or_else(hangs)?;
-            pins.rewrite(edit)
-        };
+        let work = move || pins.rewrite(&mut *pins.turn.try_lock_for(timeout / 2).ok_or_else(hangs)?, edit);
         let outcome = chainload_watchdog::within(timeout, work)
             .unwrap_or_else(|| Err(Trouble::Unsure(hangs().to_string())));
         let trouble = outcome.as_ref().err().cloned();
@@ -228,50 +251,48 @@ impl Pins {
         outcome
     }
 
-    fn rewrite<T>(&self, edit: impl FnOnce(&mut List, &Here, Time) -> T) -> Result<T, Trouble> {
-        let PinFiles { list: path, owner: me, old_lists, .. } = &self.files;
+    fn rewrite<T>(
+        &self,
+        written: &mut Arc<Vec<u8>>,
+        edit: impl FnOnce(&mut List, &Here, Time) -> T,
+    ) -> Result<T, Trouble> {
+        let PinFiles { list: path, owner: me, .. } = &self.files;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Time;
-        let read =
-            |path: &PathBuf| file::read(path).inspect(|found| self.view.lock().list.join(found.clone()));
         let (is_volatile, here) = (is_lost_in_a_reboot(path), self.view.lock().here.clone());
-        self.view.lock().is_volatile = is_volatile;
+        self.view.lock().is_volatile = is_volatile || self.files.is_only_in_a_tier;
 
         let owner = owner::claim(file::folder_of(path), me);
         let is_ours = owner.as_ref().is_ok_and(|it| it == me);
-        let mut stored = if is_ours { read(path) } else { Ok(List::default()) };
-        let is_missing = stored.as_ref().is_ok_and(List::is_blank);
-        let view = self.view.lock();
-        let is_new = view.list.is_blank();
-        // A disk that comes late may bring 0.3.0's list.
-        let migrates = is_missing || here.values().any(|it| !view.list.explains(it));
-        drop(view);
-        let mut migrated = Vec::new();
-        if migrates {
-            // Before any failure below, so that these pins hold meanwhile.
-            let [_spare, old] = old_lists.each_ref().map(|it| read(it).inspect(|_| migrated.push(it)));
-            if is_new && is_missing {
-                let has_none = self.view.lock().list.is_blank();
-                for found in old_lists::under_other_names(old_lists, &here, has_none) {
-                    self.view.lock().list.join(found);
-                }
+        let found = if is_ours { file::read_bytes(path) } else { Ok(None) };
+        let mut is_unchanged = matches!(&found, Ok(Some(it)) if *it == **written && !it.is_empty());
+        let mut stored = found.and_then(|bytes| {
+            let Some(bytes) = bytes.filter(|_| !is_unchanged) else { return Ok(()) };
+            let found = file::decode(path, &bytes)?;
+            self.view.lock().take_if_newer(found);
+            if written.is_empty() {
+                (*written, is_unchanged) = (bytes.into(), true);
             }
-            if is_missing && self.view.lock().list.is_blank() {
-                stored = old;
-            }
+            Ok(())
+        });
+        if is_ours || owner.is_err() {
+            self.spares.read(written.clone()).into_iter().for_each(|it| self.view.lock().take_if_newer(it));
         }
+        // Before any failure below, so that these pins hold meanwhile.
+        let migrated = self.migrate(&here, &mut stored);
         if !is_ours {
             return Err(Trouble::Foreign(owner?));
         }
 
         let view = self.view.lock();
         // After a failure, what is stored may not have been synced.
-        let (mut list, is_sound) = (view.list.clone(), view.trouble.is_none());
+        let (mut list, is_sound, imported) =
+            (view.list.clone(), view.trouble.is_none(), view.imported.clone());
         drop(view);
         let answer = edit(&mut list, &here, now);
-        let stored = match stored {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData && !list.is_blank() => List::default(),
+        match stored {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && !list.is_blank() => {}
             stored => stored?,
-        };
+        }
         if let Some(seen) = here.values().find(|it| list.is_behind(it)) {
             let path = &seen.folder.path;
             return Err(Trouble::Lost(format!(
@@ -280,17 +301,50 @@ impl Pins {
         }
         list.meet(&here, now);
         list.give_ids_to_evictions(&self.view.lock().lowest_ids, &here);
-        if !is_sound || stored != list {
-            file::write(path, &list)?;
+        let mut bytes = file::encode(&list);
+        let is_news = bytes != **written;
+        if is_news {
+            list.number += 1;
+            bytes = file::encode(&list);
+        }
+        if is_news || !is_sound || !is_unchanged {
+            file::write(path, &bytes)?;
+            *written = bytes.into();
         }
         let mut view = self.view.lock();
-        // Not replaced, since a disk may have brought 0.2.0's pins meanwhile.
-        view.list.join(list);
-        view.list.meet(&here, now);
+        // A disk may have brought more of 0.2.0's pins meanwhile.
+        if view.imported == imported {
+            view.imported = List::default();
+        }
+        list.join(view.imported.clone());
+        view.list = list;
         drop(view);
-        if !is_volatile {
+        let lasts = (is_news || !self.spares.all_have(written)) && self.spares.write(written.clone());
+        if !is_volatile || lasts {
             migrated.into_iter().for_each(|it| old_lists::remove(it));
         }
         Ok(answer)
+    }
+
+    /// Takes up the lists of 0.3.0, and returns those that are this node's own. A disk that comes late may bring one.
+    fn migrate(&self, here: &Here, stored: &mut io::Result<()>) -> Vec<&PathBuf> {
+        let (paths, view, mut migrated) = (&self.files.old_lists, self.view.lock(), Vec::new());
+        let is_new = view.list.is_blank() && stored.is_ok();
+        let is_due = is_new || here.values().any(|it| !view.list.explains(it));
+        drop(view);
+        if is_due {
+            let read = |path| file::read(path).map(|found| self.view.lock().list.join(found));
+            let [_spare, old] = paths.each_ref().map(|it| read(it).map(|()| migrated.push(it)));
+            if is_new {
+                let has_none = self.view.lock().list.is_blank();
+                for found in old_lists::under_other_names(paths, here, has_none) {
+                    self.view.lock().list.join(found);
+                }
+                if self.view.lock().list.is_blank() {
+                    *stored = old;
+                }
+            }
+        }
+        migrated
     }
 }

@@ -12,11 +12,15 @@ use crate::tiers::root::require_own;
 
 pub(super) const OWNER: &str = "owner";
 
+/// Blocks.
+pub(super) fn of(folder: &Path) -> io::Result<String> {
+    require_own(folder).and_then(|()| fs::read_to_string(folder.join(OWNER)))
+}
+
 /// Returns the folder's owner, which is `me` if it had none. Blocks.
 pub(super) fn claim(folder: &Path, me: &str) -> io::Result<String> {
     let path = folder.join(OWNER);
-    let read = || require_own(folder).and_then(|()| fs::read_to_string(&path));
-    match read() {
+    match of(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         owner => return owner,
     }
@@ -31,6 +35,6 @@ pub(super) fn claim(folder: &Path, me: &str) -> io::Result<String> {
     _ = fs::remove_file(draft);
     match linked {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => read(),
+        _ => of(folder),
     }
 }

@@ -17,6 +17,16 @@ fn is_pinned(cache: &Cache, model: &Model) -> bool {
     model.status(cache).unwrap().pinned
 }
 
+/// Leaves the list with no other copy.
+pub(super) fn without_spares(node: &Node) -> std::path::PathBuf {
+    let list = node.config().pins.list;
+    let files = fs::read_dir(list.parent().unwrap()).unwrap().flatten();
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with("spare-"))
+        .for_each(|it| fs::remove_file(it.path()).unwrap());
+    list
+}
+
 /// Not even root can write to a folder.
 fn block_writes(file: &Path) -> impl FnOnce() + use<> {
     let draft = file.with_added_extension("next");
@@ -92,7 +102,7 @@ async fn a_lost_or_damaged_list_stops_evictions_until_it_is_back_or_given_up() {
         let ((node, cache, model), other) = (loaded().await, Model::new("b"));
         cache.manage().pin(model.digest()).unwrap();
         drop(cache);
-        let list = node.config().pins.list;
+        let list = without_spares(&node);
         let backup = fs::read(&list).unwrap();
         let mut rotten = backup.clone();
         rotten[backup.len() - 2] ^= 1;
@@ -122,7 +132,7 @@ async fn loads_go_on_without_the_list_if_it_had_no_pins_or_the_node_has_rebooted
         let (node, cache, model) = loaded().await;
         pins.then(|| cache.manage().pin(model.digest()).unwrap());
         drop(cache);
-        fs::remove_file(node.config().pins.list).unwrap();
+        fs::remove_file(without_spares(&node)).unwrap();
         let cache = if pins { node.reboot(node.open()) } else { node.open() };
         for other in ["b", "c"].map(Model::new) {
             other.load(&cache).await;
@@ -169,7 +179,7 @@ async fn a_list_that_is_old_is_noticed_and_stops_evictions() {
     let old = fs::read(&list).unwrap();
     cache.manage().pin(model.digest()).unwrap();
     drop(cache);
-    fs::write(list, old).unwrap();
+    fs::write(without_spares(&node), old).unwrap();
     let cache = node.open();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::PinsUnknown(..))));
     let (_, reason) = queue(&cache, Model::new("b").request(Placement::Memory)).await;
@@ -184,7 +194,7 @@ async fn a_node_cannot_vouch_while_its_list_or_a_tier_is_away_until_that_is_forg
         assert_eq!(node.reboot(cache).manage().cannot_vouch(), None);
         match away {
             Some(tier) => node.caps[tier as usize] = 0,
-            None => fs::remove_file(node.config().pins.list).unwrap(),
+            None => fs::remove_file(without_spares(&node)).unwrap(),
         }
         let cache = node.open();
         assert!(cache.manage().cannot_vouch().is_some(), "{away:?}");
@@ -208,14 +218,35 @@ async fn a_list_of_0_3_0_is_taken_up_once_if_it_is_this_nodes() {
         model.load(&cache).await;
         cache.manage().pin(model.digest()).unwrap();
         drop(cache);
-        fs::rename(&list, list.with_file_name(name)).unwrap();
+        fs::rename(without_spares(&node), list.with_file_name(name)).unwrap();
         if !keeps_a_tier {
             crate::tiers::files::remove_tree(&node.root(Tier::Ram)).unwrap();
         }
         let cache = node.open();
         assert_eq!(model.status(&cache).is_some_and(|it| it.pinned), is_ours, "{name}");
-        assert!(!node.config().pins.old_lists.iter().any(|it| it.exists()), "{name}");
+        assert!(
+            is_lost_in_a_reboot(&list) || !node.config().pins.old_lists.iter().any(|it| it.exists()),
+            "{name}"
+        );
         assert_eq!(cache.manage().unpin(model.digest()).is_ok(), is_ours, "{name}");
         assert!(model.status(&node.reboot(cache)).is_none(), "{name}");
     }
+}
+
+#[test]
+fn the_newer_copy_is_taken_whole_and_a_start_alone_makes_none_newer() {
+    use crate::pins::list::List;
+    let with = |mut list: List, version: u8, now| {
+        list.command(chainload_model::Digest::of(&[version]), Some("m".into()), now);
+        list
+    };
+    let backup = with(List::default(), 0, 10);
+    let (true_one, fork) = (with(backup.clone(), 1, 30), with(backup.clone(), 2, 20));
+    let (mut restarted, mut begun_apart) = (backup, List::default());
+    (restarted.number, begun_apart.number) = (99, 99);
+    for mut older in [fork, restarted, begun_apart] {
+        assert!(!true_one.clone().take_if_newer(older.clone()));
+        assert!(older.take_if_newer(true_one.clone()) && older == true_one);
+    }
+    assert!(!true_one.clone().take_if_newer(with(List::default(), 3, 40)));
 }

@@ -170,7 +170,7 @@ async fn an_eviction_while_the_disk_is_not_mounted_holds() {
 
 /// As when the state folder lies on the same disk, and is hidden with it.
 fn hide_list(node: &Node) {
-    fs::remove_file(node.config().pins.list).unwrap();
+    fs::remove_file(super::pin_list::without_spares(node)).unwrap();
 }
 
 #[tokio::test]

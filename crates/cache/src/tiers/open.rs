@@ -45,6 +45,10 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct PinFiles {
     pub list: PathBuf,
+    /// Folders that keep a spare of it. Any of them may have the list of an earlier release or of other flags.
+    pub other_places: Vec<PathBuf>,
+    /// No place that lasts is apart from the disk tier's, whose restore would take the list back.
+    pub is_only_in_a_tier: bool,
     /// Names this agent, which uses the list only if its folder is nobody else's.
     pub owner: String,
     /// Whether `pin` goes ahead though a reboot would lose the list.
@@ -73,6 +77,8 @@ impl PinFiles {
     pub fn all_in(dir: &Path) -> Self {
         Self {
             list: dir.join("pins.json"),
+            other_places: Vec::new(),
+            is_only_in_a_tier: false,
             owner: String::new(),
             may_be_volatile: true,
             old_lists: ["spare-pins-0-0-0.json", "pins-0-0-0.json"].map(|it| dir.join(it)),

@@ -37,19 +37,22 @@ impl Memory {
 }
 
 impl Replica {
-    /// Two fleets may call their registries by one address, so the secret must be as before too.
     pub fn recall(addresses: &[String], secrets: &[String], memory: Option<Memory>) -> Self {
-        let (mut own, mut former) = (Memory::new(addresses, Record::default()), memory);
-        own.record.addresses.clone_from(&own.addresses);
-        let is_ours = |it: &mut Memory| {
-            !it.addresses.is_disjoint(&own.addresses)
-                && it.secrets.as_ref().is_none_or(|old| old.iter().any(|it| secrets.contains(it)))
-        };
-        if let Some(memory) = former.take_if(is_ours) {
-            own.record.merge(&memory.record);
-            own.earlier = memory.earlier;
+        let mut replica = Self { own: Memory::new(addresses, Record::default()), former: None };
+        replica.own.record.addresses.clone_from(&replica.own.addresses);
+        memory.into_iter().for_each(|it| replica.take_in(secrets, it));
+        replica
+    }
+
+    /// Two fleets may call their registries by one address, so the secret must be as before too.
+    pub fn take_in(&mut self, secrets: &[String], memory: Memory) {
+        let has_secret = memory.secrets.as_ref().is_none_or(|old| old.iter().any(|it| secrets.contains(it)));
+        if has_secret && !memory.addresses.is_disjoint(&self.own.addresses) {
+            self.own.record.merge(&memory.record);
+            self.own.earlier.extend(memory.earlier);
+        } else {
+            self.former = Some(memory);
         }
-        Self { own, former }
     }
 
     pub fn record(&self) -> &Record {

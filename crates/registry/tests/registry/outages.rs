@@ -14,7 +14,7 @@ async fn peers_are_kept_while_etcd_is_down_even_across_a_restart() {
     let a2 = start(&backend, "a2", Some(state.path()));
     let (file, known) = (state.path().join("peers"), view(&["a1", "a2"], &["a1", "b1"]));
     until("the save", || {
-        std::fs::read(&file).is_ok_and(|bytes| bytes == chainload_registry::memory::encode(&known))
+        std::fs::read_to_string(&file).is_ok_and(|text| text == chainload_registry::memory::encode(&known))
     })
     .await;
     sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
@@ -26,7 +26,7 @@ async fn peers_are_kept_while_etcd_is_down_even_across_a_restart() {
     assert_eq!(first_view(&start(&backend, "a2", Some(state.path()))).await, known);
 
     let rotten = tempfile::tempdir().unwrap();
-    let text = String::from_utf8(chainload_registry::memory::encode(&known)).unwrap();
+    let text = chainload_registry::memory::encode(&known);
     std::fs::write(rotten.path().join("peers"), text.replace("b1", "b7")).unwrap();
     let a3 = start(&backend, "a3", Some(rotten.path()));
     assert_eq!(first_view(&a3).await, view(&["a3"], &["a3"]));

@@ -109,8 +109,10 @@ spec:
             - --ram-size={{ int $ram.gibibytes }}GiB
             - --disk-dir=/var/cache/chainload
             - --disk-size={{ int $disk.gibibytes }}GiB
-            # On the host's disk even if that tier is off, so that peers are remembered through a reboot.
+            {{- if not (int $disk.gibibytes) }}
+            # With the tier on, peers are remembered here too, and the pins lie in their default place, apart from it.
             - --state-dir=/var/cache/chainload/state
+            {{- end }}
             - --log-format=json
             {{- with .Values.interfaces }}
             - {{ printf "--interfaces=%s" (join "," .) | quote }}

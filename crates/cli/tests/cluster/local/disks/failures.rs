@@ -181,14 +181,10 @@ fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     let agent = host.boot(&[])?;
     host.load(&model)?;
     assert!(host.must(&["status"])?.contains("its disk tier is off"));
-    // It has the list of pins, and may have versions that this agent cannot see.
-    for (command, why) in [
-        ("pin", "list of pins"),
-        ("unpin", "list of pins"),
-        ("evict", "may undo it"),
-        ("evict", "may undo it"),
-    ] {
-        assert!(host.fails(&[command, &model])?.contains(why));
+    // It may have versions that this agent cannot see. The list of pins is elsewhere.
+    ["pin", "unpin"].into_iter().try_for_each(|command| host.must(&[command, &model]).map(drop))?;
+    for _ in 0..2 {
+        assert!(host.fails(&["evict", &model])?.contains("may undo it"));
     }
     drop(agent);
 

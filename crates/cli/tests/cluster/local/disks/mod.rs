@@ -7,6 +7,7 @@ mod pins;
 mod power_cuts;
 mod room;
 mod staged;
+mod state;
 mod volume;
 
 use std::{

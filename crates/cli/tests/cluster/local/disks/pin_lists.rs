@@ -200,6 +200,7 @@ fn commands_are_refused_and_change_nothing_while_only_an_old_copy_of_the_list_is
     fs::copy(&list, &old)?;
     host.must(&["pin", &model])?;
     drop(agent);
+    host.shell("rm home/socket.state/spare-*.json disk/cache/state/spare-*.json")?;
     fs::rename(&list, host.path("home/away")).and_then(|()| fs::rename(old, &list))?;
     let _agent = host.boot(&[])?;
     for command in ["pin", "unpin", "evict"] {

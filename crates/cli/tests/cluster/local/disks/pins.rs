@@ -86,8 +86,18 @@ fn by_default_pin_refuses_just_where_a_reboot_would_lose_it() -> Result<()> {
     for (flags, lasts) in [
         (&[][..], false),
         (&["--state-dir", scratch], false),
-        (&["--state-dir", disk], true),
-        (&["--disk-dir", disk, "--disk-size=9MB"], true),
+        (&["--disk-dir", &format!("{disk}/a"), "--disk-size=9MB"], false),
+        (
+            &[
+                "--disk-dir",
+                &format!("{disk}/b"),
+                "--disk-size=9MB",
+                "--state-dir",
+                &format!("{disk}/b/state"),
+            ],
+            false,
+        ),
+        (&["--state-dir", disk], !chainload_cache::is_lost_in_a_reboot(disk.as_ref())),
     ] {
         let host = Host::new()?;
         let boot = || {
@@ -115,8 +125,12 @@ fn a_pin_whose_write_hangs_or_whose_agent_dies_exits_with_74() -> Result<()> {
         let host = Host::new()?;
         let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
         host.load(&model)?;
+        let (list, draft) =
+            (host.path("home/socket.state/pins.json"), host.path("home/socket.state/pins.json.next"));
+        wait_until("the load is noted", || {
+            fs::read_to_string(&list).is_ok_and(|it| it.contains("obeyed")) && draft.exists()
+        })?;
         // To open a pipe that nobody reads takes for ever.
-        let draft = host.path("home/socket.state/pins.json.next");
         fs::remove_file(&draft)?;
         ensure!(Command::new("mkfifo").arg(draft).status()?.success());
         let mut pin = host.command(&["pin", &model]).spawn()?;

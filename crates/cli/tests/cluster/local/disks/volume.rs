@@ -75,7 +75,8 @@ impl Volume {
 
     /// `ro` or `rw`.
     pub fn remount(&self, mode: &str) -> Result<()> {
-        tool("mount", &["-o", &format!("remount,{mode}")], &[&self.place])
+        let remount = || tool("mount", &["-o", &format!("remount,{mode}")], &[&self.place]).is_ok();
+        chainload_lab::wait_until("no file is open for writing", remount)
     }
 
     /// Past this much more, the device fails its writes.

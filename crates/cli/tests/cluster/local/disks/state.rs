@@ -1,0 +1,137 @@
+//! What a node has confirmed is one state, which outlasts the loss of any one place.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use chainload_lab::wait_until;
+use chainload_model::Digest;
+use serde_json::Value;
+
+use super::{Host, pins::is_pinned, volume::keep_mounts_private};
+use crate::local::CHUNK;
+
+const STATE: &str = "--state-dir=home/state";
+
+impl Host {
+    pub(super) fn shell(&self, script: &str) -> Result<()> {
+        ensure!(self.program(None, "sh").args(["-c", script]).status()?.success(), "{script}");
+        Ok(())
+    }
+
+    fn declare(&self, model: &str) -> Result<()> {
+        fs::write(self.path("models.toml"), format!("[[models]]\nmodel = '{model}'\npin = true"))?;
+        self.must(&["apply", "models.toml", "--timeout=100"]).map(drop)
+    }
+
+    fn await_pin(&self, model: &str) -> Result<()> {
+        wait_until("it is staged and pinned", || self.listed(model).is_some_and(|it| it.pinned && it.ready))
+    }
+}
+
+#[test]
+fn pins_unpins_and_declarations_outlast_the_loss_or_restore_of_either_folder() -> Result<()> {
+    for harm in [
+        "rm -r home/state",
+        "rm -r home/state && mv old/state home",
+        "rm -rf disk",
+        "rm -rf disk && mv old/disk .",
+        "rm -rf disk && echo >>home/state/pins.json",
+        "rm -rf disk && mv home/state/pins.json old && rm -r home/state/* && mv old/pins.json home/state",
+    ] {
+        let host = Host::new()?;
+        let [kept, undone, declared] = ["a", "b", "c"].map(|it| host.publish(it, &[CHUNK]).unwrap());
+        let agent = host.boot(&[STATE])?;
+        [&kept, &undone].into_iter().try_for_each(|it| host.load(it).map(drop))?;
+        host.must(&["pin", &undone])?;
+        drop(agent);
+        host.shell("mkdir old && cp -a disk home/state old")?;
+        let agent = host.boot(&[STATE])?;
+        host.must(&["pin", &kept]).and_then(|_| host.must(&["unpin", &undone]))?;
+        host.declare(&declared)?;
+        host.power_off(agent).and_then(|()| host.shell(harm))?;
+        let _agent = host.boot(&[STATE])?;
+        assert_eq!([&kept, &undone].map(|it| is_pinned(&host, it)), [true, false], "{harm}");
+        host.await_pin(&declared)?;
+        host.must(&["unpin", &kept])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_agent_with_no_registry_confirms_no_rollout_that_it_cannot_keep() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("m", &[CHUNK])?, host.agent(&[STATE])?);
+    host.shell("rm home/state/pins.json.next && mkdir home/state/pins.json.next")?;
+    assert!(host.fails(&["prefetch", &model])?.contains("cannot write"));
+    assert!(!host.must(&["status"])?.contains("m@"));
+    Ok(())
+}
+
+#[test]
+fn pin_is_refused_on_an_overlay_and_through_a_link_to_tmp() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    keep_mounts_private()?;
+    let (host, scratch) = (Host::new()?, tempfile::TempDir::new_in("/tmp")?);
+    let (model, lasting) = (host.publish("m", &[CHUNK])?, tempfile::TempDir::new_in("/var/tmp")?);
+    let [root, link] = ["root", "link"].map(|it| lasting.path().join(it));
+    std::os::unix::fs::symlink(scratch.path(), &link).and_then(|()| fs::create_dir(&root))?;
+    host.shell(&format!(
+        "mkdir lower upper work && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work root {}",
+        root.display()
+    ))?;
+    for folder in [&root, &link] {
+        let mut agent = host.command(&["agent", &format!("--state-dir={}/state", folder.display())]);
+        agent.env_remove("CHAINLOAD_ALLOW_VOLATILE_PINS");
+        let agent = host.start(agent, "home/socket")?;
+        host.load(&model)?;
+        assert!(host.fails(&["pin", &model])?.contains("a reboot would lose"), "{folder:?}");
+        host.power_off(agent)?;
+    }
+    host.shell(&format!("umount {}", root.display()))
+}
+
+/// It had no spares and no notes, and with default flags in a container it kept everything under `--disk-dir`.
+#[test]
+fn what_0_4_0_kept_under_the_disk_tier_is_moved_under_a_live_reader() -> Result<()> {
+    let host = Host::new()?;
+    fs::write(host.path("secret"), "a secret, which is quite long enough for a fleet")?;
+    host.shell("chmod 600 secret")?;
+    let flags = ["--registry-dir=home/registry", "--secret-file=secret"];
+    let [kept, declared] = ["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap());
+    let agent = host.boot(&flags)?;
+    host.load(&kept)?;
+    host.must(&["unpin", &kept, "--fleet"]).and_then(|_| host.must(&["pin", &kept]))?;
+    host.declare(&declared)?;
+    let _reader = crate::cli::Background::start(&mut host.command(&["run", &kept, "--", "sleep", "600"]))?;
+    wait_until("it is leased", || host.listed(&kept).is_some_and(|it| it.leased))?;
+    drop(agent);
+
+    let text = fs::read_to_string(host.path("home/socket.state/pins.json"))?;
+    let mut list: serde_json::Map<String, Value> = serde_json::from_str(text.lines().nth(1).unwrap())?;
+    let (notes, _) = (list.remove("notes").unwrap(), list.remove("number"));
+    host.shell("mv home/socket.state/owner disk/cache/state && rm -r home/socket.state home/registry disk/cache/state/spare-*")?;
+    let json = serde_json::to_string(&list)?;
+    fs::write(
+        host.path("disk/cache/state/pins.json"),
+        format!("\"{}\"\n{json}", Digest::of(json.as_bytes())),
+    )?;
+    for name in ["record", "obeyed"] {
+        fs::write(host.path("disk/cache/state").join(name), notes[name].as_str().unwrap())?;
+    }
+
+    let agent = host.boot(&flags)?;
+    wait_until("the record is put back", || {
+        host.ask(&["status"]).is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains("staged on 1 of 1"))
+    })?;
+    assert!(host.listed(&kept).is_some_and(|it| it.pinned && it.leased));
+    drop((agent, _reader));
+    host.shell("rm -rf disk home/registry")?;
+    let _agent = host.boot(&flags)?;
+    wait_until("it is declared", || {
+        host.ask(&["status"]).is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains("staged on 1 of 1"))
+    })?;
+    assert!(is_pinned(&host, &kept) && is_pinned(&host, &declared));
+    Ok(())
+}
