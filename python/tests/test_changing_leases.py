@@ -228,13 +228,35 @@ def test_gc_keeps_the_version_of_an_engine_that_has_released_it(cluster: Cluster
     run, _ = start_engine(agent, ref)
     tell(run, "pass")
     wait_until(lambda: agent.command("evict", ref).returncode == 0)
-    wait_until(would_keep)
+    assert would_keep()
+    run.send_signal(signal.SIGSTOP)
     agent.kill()
     agent.start()
-    wait_until(would_keep)
+    is_kept = would_keep()
+    run.send_signal(signal.SIGCONT)
+    assert is_kept
     run.stdin.close()
     assert run.wait() == 0
     wait_until(lambda: not would_keep())
+
+
+def test_a_released_version_is_not_evicted_while_a_file_of_it_is_mapped(cluster: Cluster) -> None:
+    agent = cluster.add_agent(ram_size=BYTES * 3 // 2)
+    ref, other = (cluster.publish(name, {"weights": os.urandom(BYTES)}) for name in ("m", "other"))
+    run, file = start_engine(agent, ref)
+    tell(run, "pass")
+    wait_until(lambda: not leased(agent))
+    tell(
+        run,
+        "f = open(path); it = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ); f.close(); print(flush=True)",
+    )
+    run.stdout.readline()
+    assert agent.command("run", other, "--no-wait", "--", "true").returncode == 75
+    assert agent.command("evict", ref).returncode == 76 and file.exists()
+    tell(run, "it.close()")
+    agent.command("run", other, "--", "true", check=True)
+    run.stdin.close()
+    assert run.wait() == 0
 
 
 @pytest.mark.parametrize(

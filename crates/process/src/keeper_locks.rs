@@ -3,7 +3,12 @@
 //! The kernel names the owner of a record lock, so the agent finds a keeper with no search. Python's keeper, and that
 //! of 0.3.0, lock the whole file until they know that they will stay.
 
-use std::{fs::File, os::unix::fs::OpenOptionsExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    os::{fd::AsFd, unix::fs::OpenOptionsExt},
+    path::Path,
+};
 
 use nix::fcntl::{FcntlArg, fcntl};
 
@@ -11,6 +16,8 @@ use nix::fcntl::{FcntlArg, fcntl};
 const UNDECIDED: i64 = 0;
 /// Locked for as long as it lives.
 const PRESENT: i64 = 1;
+/// Locked by the lease's open file itself, and so for as long as the `flock`, once the lease is weak.
+const WEAK: i64 = 2;
 
 pub fn take(lease: &File) {
     [UNDECIDED, PRESENT].iter().for_each(|&at| _ = fcntl(lease, FcntlArg::F_SETLK(&byte(at, libc::F_RDLCK))));
@@ -18,6 +25,14 @@ pub fn take(lease: &File) {
 
 pub fn stay(lease: &File) {
     _ = fcntl(lease, FcntlArg::F_SETLK(&byte(UNDECIDED, libc::F_UNLCK)));
+}
+
+pub fn weaken(lease: impl AsFd) -> io::Result<()> {
+    Ok(fcntl(lease, FcntlArg::F_OFD_SETLK(&byte(WEAK, libc::F_RDLCK))).map(drop)?)
+}
+
+pub fn is_weak(lease: &Path) -> bool {
+    lock_on(lease, WEAK).is_some_and(|it| it.l_start == WEAK)
 }
 
 /// Zero if it is out of our sight.
@@ -30,10 +45,14 @@ pub fn undecided_keeper(lease: &Path) -> Option<u32> {
 }
 
 fn owner(lease: &Path, at: i64) -> Option<u32> {
+    lock_on(lease, at).map(|it| it.l_pid.max(0) as u32)
+}
+
+fn lock_on(lease: &Path, at: i64) -> Option<libc::flock> {
     let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(lease).ok()?;
     let mut lock = byte(at, libc::F_WRLCK);
     fcntl(file, FcntlArg::F_GETLK(&mut lock)).ok()?;
-    (lock.l_type != libc::F_UNLCK as i16).then_some(lock.l_pid.max(0) as u32)
+    (lock.l_type != libc::F_UNLCK as i16).then_some(lock)
 }
 
 fn byte(at: i64, kind: i32) -> libc::flock {

@@ -126,6 +126,18 @@ impl LastUses {
         }
     }
 
+    /// Undoes the use at `time`, unless another has followed.
+    pub fn handle_retraction(&mut self, version: Digest, time: f64, before: Option<f64>) {
+        if self.known_of(version) == Some(time) {
+            self.known.remove(&key(version));
+            self.known.extend(before.map(|it| (key(version), it)));
+        }
+    }
+
+    pub fn known_of(&self, version: Digest) -> Option<f64> {
+        self.known.get(&key(version)).copied()
+    }
+
     /// A copy came by some use, which may have been lost. Gives whether that is news.
     pub fn handle_copy(&mut self, version: Digest, held_since: f64) -> bool {
         let is_news = !self.known.contains_key(&key(version));

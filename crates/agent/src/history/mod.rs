@@ -40,7 +40,10 @@ use self::{
     lookups::{Lookups, Try},
     open::Open,
 };
-pub use self::{copied_uses::CopiedUses, uses::Uses};
+pub use self::{
+    copied_uses::CopiedUses,
+    uses::{Noted, Uses},
+};
 
 /// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);

@@ -41,6 +41,13 @@ pub struct Uses {
     started: Instant,
 }
 
+#[derive(Clone, Copy)]
+pub struct Noted {
+    version: Digest,
+    time: f64,
+    before: Option<f64>,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Progress {
     changes: u64,
@@ -115,15 +122,26 @@ impl Uses {
         uses
     }
 
-    pub fn note(&self, version: Digest) {
-        self.last().handle_use(version, unix_seconds());
+    pub fn note(&self, version: Digest) -> Noted {
+        let (mut last, time) = (self.last(), unix_seconds());
+        let noted = Noted { version, time, before: last.known_of(version) };
+        last.handle_use(version, time);
+        drop(last);
+        self.note_change();
+        noted
+    }
+
+    /// A load that was told that its version is not published must not bring that back.
+    pub fn retract(&self, Noted { version, time, before }: Noted) {
+        self.last().handle_retraction(version, time, before);
         self.note_change();
     }
 
-    /// A lease or a pin is a use for as long as it lasts.
+    /// A lease of either kind, or a pin, is a use for as long as it lasts.
     pub fn note_held(&self) {
-        let held = self.cache.manage().versions().into_iter().filter(|it| it.leased || it.pinned);
-        held.for_each(|it| self.note(it.model.digest));
+        let pinned = self.cache.manage().versions().into_iter().filter(|it| it.pinned);
+        let served = self.cache.served().unwrap_or_default();
+        pinned.map(|it| it.model.digest).chain(served).for_each(|it| _ = self.note(it));
     }
 
     /// Gives the number of changes so far, once that is no longer `seen`.
@@ -166,8 +184,13 @@ impl Uses {
     /// Takes versions, each with how many seconds to look back, and gives those that were used.
     pub fn among(&self, versions: &[(Digest, f64)]) -> Vec<Digest> {
         self.note_copies();
-        let (last, now) = (self.last(), unix_seconds());
-        versions.iter().filter(|it| last.of(it.0) > (now - it.1).max(0.0)).map(|it| it.0).collect()
+        let (served, last, now) = (self.cache.served(), self.last(), unix_seconds());
+        let is_served = |version| served.as_ref().map_or(true, |it| it.contains(version));
+        versions
+            .iter()
+            .filter(|it| is_served(&it.0) || last.of(it.0) > (now - it.1).max(0.0))
+            .map(|it| it.0)
+            .collect()
     }
 
     pub async fn save(&self) {

@@ -46,6 +46,7 @@ pub struct Load {
     pub is_follower: bool,
     pub has_lease: bool,
     counted: Once,
+    noted: crate::history::Noted,
     recording: Option<Recording>,
     _awaited: Option<Awaited>,
 }
@@ -80,7 +81,7 @@ impl Load {
     }
 
     fn new(loader: &Arc<Loader>, model: ModelRef, priority: Priority, is_follower: bool) -> Self {
-        loader.recorder.uses.note(model.digest);
+        let noted = loader.recorder.uses.note(model.digest);
         let _awaited = (priority == Priority::Reader).then(|| loader.relay.awaited(model.digest));
         let state = LoadState {
             model: model.clone(),
@@ -101,6 +102,7 @@ impl Load {
             is_follower,
             has_lease: false,
             counted,
+            noted,
             recording: None,
             selection: None,
             part: OnceLock::new(),
@@ -226,7 +228,11 @@ impl Load {
             Some(manifest) => manifest,
             None => {
                 self.enter(Step::Manifest);
-                self.loader.look_up(&self.model, self.asked).await?
+                self.loader.look_up(&self.model, self.asked).await.inspect_err(|refusal| {
+                    if refusal.kind == RefusalKind::UnknownVersion {
+                        self.loader.recorder.uses.retract(self.noted);
+                    }
+                })?
             }
         };
         // One that was resumed goes on with what was admitted before.

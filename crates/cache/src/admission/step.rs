@@ -14,7 +14,7 @@ use crate::{
     },
     ledger::{
         Ledger,
-        backend::TierBackend,
+        backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         need::Asker,
         plan::{Hold, Need, RoomPlan, Step},
@@ -104,7 +104,16 @@ pub(super) fn take_step<M: TierBackend>(
             .ok_or_else(|| wait(true))?,
         Step::Wait { on_pins } => room.cut_into_kept().ok_or_else(|| wait(on_pins))?,
     };
-    if ledger.make_way(demand.items.iter().map(|it| &it.sizes), demand.placement) {
+    let victims = match &cut {
+        Cut::Evict(victims) => &victims[..],
+        Cut::Demote(id) | Cut::Trim(id, _) => std::slice::from_ref(id),
+        _ => &[],
+    };
+    // All are asked before any goes, since the next plan may have to do without one.
+    let mut victims = victims.iter().filter_map(|&id| ledger.find(id)).map(|it| &it.1.replica);
+    if victims.any(|it| it.opened(false).is_none() && it.opened(true).is_some())
+        || ledger.make_way(demand.items.iter().map(|it| &it.sizes), demand.placement)
+    {
         return Err(MAKING_ROOM);
     }
     match cut {

@@ -8,6 +8,7 @@
 //! So a process has a lease by a descriptor, or by descending from a keeper of `run`'s, which has one.
 
 pub(crate) mod closing;
+pub(crate) mod weak;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -220,7 +221,7 @@ impl Leases<'_> {
             if !is_alive && entry.file_name() != LEASE {
                 let _ = fs::remove_file(entry.path());
             }
-            is_alive
+            is_alive && !weak::move_if_weak(&entry.path())
         };
         let is_in_doubt = |entry: &fs::DirEntry| {
             locking_process(entry).is_some_and(|it| it.is_seen_to_have_ended()) && closing::note(entry.path())

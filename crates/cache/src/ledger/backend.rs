@@ -18,6 +18,14 @@ pub struct Withheld {
     pub lasting: Space,
 }
 
+/// Files of a replica that other processes have open or mapped.
+#[derive(Clone)]
+pub struct Opened {
+    pub part: Arc<Part>,
+    /// It has a weak lease. Otherwise they stay only because evicting them would gain no memory.
+    pub is_released: bool,
+}
+
 /// The tiers of one node.
 pub trait TierBackend {
     type Replica: StoredReplica;
@@ -69,6 +77,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
 
     /// Those of just that part.
     fn lease_ids_for(&self, part: &Part) -> Vec<LeaseId>;
+
+    /// Only the answer for a victim is exact. Any other may miss what was opened since it last was one.
+    fn opened(&self, _is_victim: bool) -> Option<Opened> {
+        None
+    }
 
     /// One process is known to hold all its leases.
     fn has_one_reader(&self) -> bool {

@@ -189,7 +189,10 @@ impl<M: TierBackend> Ledger<M> {
         // The end of a copy down is waited for.
         let is_loading =
             |entry: &Entry<_>| entry.claims().any(|it| !matches!(it.0, Purpose::Demotion | Purpose::Backup));
-        if version.in_memory().any(Entry::is_leased) {
+        let is_read = |it: &Entry<M::Replica>| {
+            it.is_leased() || it.replica.opened(true).is_some_and(|it| it.is_released)
+        };
+        if version.in_memory().any(is_read) {
             return Err(Obstacle::Leased);
         } else if version.pinned {
             return Err(Obstacle::Pinned);

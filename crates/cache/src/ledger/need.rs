@@ -11,7 +11,7 @@ use crate::{
     Obstacle, Placement, Tier,
     ledger::{
         Found, Ledger,
-        backend::{StoredReplica, TierBackend},
+        backend::{Opened, StoredReplica, TierBackend},
         contents::PartOfCopy,
         entry::Purpose,
         plan::Hold,
@@ -29,6 +29,10 @@ pub(crate) struct Keep {
 pub(crate) enum Reason {
     Pinned,
     Leased,
+    /// Other processes have it open, with a weak lease or with none.
+    Open {
+        is_released: bool,
+    },
     /// The agent is filling it, or readying it for a reader.
     Loading,
     /// Another copy in memory is being filled from it.
@@ -82,6 +86,9 @@ impl<M: TierBackend> Ledger<M> {
             }
         }
         entry.leased_parts().for_each(|part| keep(part, Reason::Leased));
+        if let Some(Opened { part, is_released }) = replica.opened(false) {
+            keep(&part, Reason::Open { is_released });
+        }
         for (purpose, part) in entry.claims() {
             keep(part, unless_prefetch(purpose, replica, part, Reason::Loading));
         }
@@ -144,6 +151,7 @@ impl<M: TierBackend> Ledger<M> {
         asker: Asker,
         touches: impl Fn(&Keep) -> bool,
     ) -> bool {
+        found.1.replica.opened(true);
         let mut keeps = self.keeps(found);
         keeps.retain(touches);
         let hold = asker.strongest_hold(found, &keeps);
@@ -170,7 +178,8 @@ impl Asker<'_> {
             (Reason::Leased | Reason::Loading, Self::AfterDrain(lasting)) if is_drained(lasting) => {
                 Hold::Free
             }
-            (Reason::Leased, _) => Hold::Kept(Obstacle::Leased),
+            (Reason::Open { is_released: false }, Self::Operator) => Hold::Free,
+            (Reason::Leased | Reason::Open { .. }, _) => Hold::Kept(Obstacle::Leased),
             (Reason::Source | Reason::Immutable, Self::Operator) => Hold::Free,
             (Reason::Immutable, _) => Hold::Kept(Obstacle::Immutable),
             (Reason::Prefetching(_), Self::Reader | Self::AfterDrain(_)) => Hold::Prefetch,

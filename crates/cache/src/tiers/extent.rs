@@ -140,6 +140,11 @@ impl OpenFiles {
         drop(self.unsynced.take());
     }
 
+    /// Whether the agent is neither sending from any nor checking any.
+    pub fn is_idle(&self) -> bool {
+        !self.visits.is_locked() && self.space() == Some(Space::default())
+    }
+
     /// `None` while a file is being opened, which on a hanging disk may be for ever.
     pub fn space(&self) -> Option<Space> {
         let files = self.files.try_lock()?;

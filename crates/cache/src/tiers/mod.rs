@@ -18,6 +18,7 @@ mod model_tree;
 pub(crate) mod named_path;
 pub(crate) mod names;
 pub(crate) mod open;
+mod opened;
 pub(crate) mod orphans;
 pub(crate) mod part_folder;
 mod part_links;

@@ -80,6 +80,8 @@ pub struct Replica {
     pub(crate) immutable: Immutable,
     pub(crate) open_files: Arc<OpenFiles>,
     pub(super) still_open: Arc<super::still_open::StillOpen>,
+    /// The last look for other processes that have its files open, if it found any.
+    pub(super) last_opened: Mutex<Option<(std::time::Instant, crate::ledger::backend::Opened)>>,
     pub(super) links: Option<TierPath>,
     accel: Arc<dyn Device>,
     pub(super) watchdog: Arc<Watchdog>,
@@ -118,6 +120,7 @@ impl Replica {
             immutable: Immutable::new(tiers.gate.clone()),
             open_files,
             still_open: tiers.still_open.clone(),
+            last_opened: Mutex::default(),
             links: tiers.links().cloned(),
             accel: tiers.accel.clone(),
             watchdog: tiers.watchdog.clone(),

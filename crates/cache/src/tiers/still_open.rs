@@ -35,7 +35,7 @@ const MOST_FILES: usize = 1024;
 #[derive(Default)]
 pub(crate) struct StillOpen {
     /// `None` if memory has no limit, and then nothing is tracked.
-    slack_bytes: Option<u64>,
+    pub slack_bytes: Option<u64>,
     /// By device and inode. A thread runs while there are any.
     files: Mutex<HashMap<(u64, u64), Held>>,
 }

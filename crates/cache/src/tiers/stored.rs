@@ -11,7 +11,10 @@ use super::{
 use crate::{
     Tier,
     leases::Leases,
-    ledger::{backend::StoredReplica, layout::extent_list_bytes},
+    ledger::{
+        backend::{Opened, StoredReplica},
+        layout::extent_list_bytes,
+    },
     space::Space,
 };
 
@@ -36,6 +39,10 @@ impl StoredReplica for Replica {
 
     fn lease_ids_for(&self, part: &Part) -> Vec<u64> {
         self.part_folders().filter(|it| *it.part == *part).flat_map(|it| it.leases().ids()).collect()
+    }
+
+    fn opened(&self, is_victim: bool) -> Option<Opened> {
+        self.find_opened(is_victim)
     }
 
     fn has_one_reader(&self) -> bool {

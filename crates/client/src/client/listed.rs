@@ -9,7 +9,7 @@ use crate::{Error, connection::Connection, protocol::Request, status::Server};
 const BETWEEN_REPORTS: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Has `status` list the server, and so `gc` keep its version, for as long as this process lives.
+    /// Has `status` list the server for as long as this process lives.
     pub fn keep_listed(&self, server: &Server) -> ! {
         loop {
             _ = self.report_until_lost(server);

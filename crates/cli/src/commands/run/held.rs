@@ -15,6 +15,7 @@ use std::{
 
 use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
+use chainload_process::keeper_locks;
 use parking_lot::Mutex;
 use rustix::{fs::statfs, io::Errno};
 
@@ -72,6 +73,8 @@ pub struct Leases(Arc<Shared>);
 
 struct Shared {
     all: Mutex<Vec<Arc<Lease>>>,
+    /// Nobody checks the files of these, which may be evicted.
+    weak: Mutex<Vec<OwnedFd>>,
     failure: Mutex<Option<Error>>,
     /// Our end and the keeper's, of the socket for [`changes`].
     ends: (UnixDatagram, UnixDatagram),
@@ -82,8 +85,8 @@ struct Shared {
 impl Leases {
     pub fn new(leases: Vec<Lease>) -> io::Result<Self> {
         let all = Mutex::new(leases.into_iter().map(Arc::new).collect());
-        let (failure, shelf) = Default::default();
-        Ok(Self(Arc::new(Shared { all, failure, ends: UnixDatagram::pair()?, shelf })))
+        let (weak, failure, shelf) = Default::default();
+        Ok(Self(Arc::new(Shared { all, weak, failure, ends: UnixDatagram::pair()?, shelf })))
     }
 
     /// A socket in which copies of the current leases lie unread. Whoever inherits it keeps them if we and the keeper are
@@ -98,7 +101,9 @@ impl Leases {
     /// The keeper has them too, so a failure does not hold up the change.
     fn restock(&self) {
         if let Some((ours, theirs)) = &*self.0.shelf.lock() {
-            _ = changes::shelve(ours, &self.all());
+            let (all, weak) = (self.all(), self.0.weak.lock());
+            let locks = all.iter().map(|it| it.as_fd()).chain(weak.iter().map(AsFd::as_fd));
+            _ = changes::shelve(ours, &Vec::from_iter(locks));
             changes::unshelve(theirs);
         }
     }
@@ -122,6 +127,14 @@ impl Leases {
         Ok(())
     }
 
+    /// From now on it keeps its version from `gc`, and from eviction only the files that are open.
+    pub fn weaken(&self, lease: &Lease) -> io::Result<()> {
+        self.0.weak.lock().push(lease.as_fd().try_clone_to_owned()?);
+        // First, so that nobody checks files that have been evicted.
+        self.end(lease.as_fd().as_raw_fd())?;
+        keeper_locks::weaken(lease)
+    }
+
     /// Has the command stopped.
     pub fn fail(&self, error: Error) {
         *self.0.failure.lock() = Some(error);
@@ -141,6 +154,7 @@ impl Leases {
 impl Drop for Held {
     fn drop(&mut self) {
         self.leases.0.all.lock().clear();
+        self.leases.0.weak.lock().clear();
         self.leases.0.shelf.lock().take();
     }
 }

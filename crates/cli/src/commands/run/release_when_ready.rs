@@ -1,4 +1,4 @@
-//! `--release-when-ready`: ends the leases of an engine that has made its own copy of the weights.
+//! `--release-when-ready`: weakens the leases of an engine that has made its own copy of the weights.
 //!
 //! Eviction only unlinks, and a path has its version's digest. So an engine that comes back to a file gets the same bytes,
 //! or an error.
@@ -6,10 +6,7 @@
 use std::{
     collections::HashSet,
     fs, io,
-    os::{
-        fd::{AsFd, AsRawFd},
-        unix::fs::MetadataExt,
-    },
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -45,14 +42,14 @@ pub fn release(leases: &Leases, command: &Descendants, agent: &Client, models: &
     if let Err(error) = leases.all().iter().try_for_each(|it| it.look_last()) {
         return leases.fail(error);
     }
-    let end = || leases.all().into_iter().try_for_each(|it| leases.end(it.as_fd().as_raw_fd()));
+    let end = || leases.all().into_iter().try_for_each(|it| leases.weaken(&it));
     match models.iter().try_for_each(|it| keep_listed(it, agent, leases)).and_then(|()| end()) {
         Ok(()) => output::note("the command is ready, and its lease has ended"),
         Err(error) => output::note(format_args!("warning: cannot end the command's lease: {error}")),
     }
 }
 
-/// With no lease, `gc` would take the version for unused, and might delete its only copy.
+/// For `status`.
 fn keep_listed(model: &ModelRef, agent: &Client, leases: &Leases) -> io::Result<()> {
     let note = Some("has released its lease".into());
     let (server, agent) =

@@ -49,6 +49,9 @@ fn an_evicted_file_that_is_still_open_holds_a_load_up_only_if_the_memory_limit_n
         } else if limit == "8MB" {
             host.load(&new)?;
         } else {
+            let refused = host.command(&["run", &new, "--no-wait", "--", "true"]).output()?;
+            assert_eq!(refused.status.code(), Some(75), "{refused:?}");
+            host.must(&["run", &old, "--no-wait", "--", "true"])?;
             is_held_up_by(held, &host, &new)?;
         }
     }
