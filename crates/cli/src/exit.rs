@@ -93,7 +93,9 @@ fn classify(error: &anyhow::Error) -> Failure {
             | StoreError::Incomplete(_) => Failure::BadData,
             StoreError::OutcomeUnknown { .. } => Failure::OutcomeUnknown,
             StoreError::Denied { .. } => Failure::Denied,
-            StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => Failure::Other,
+            StoreError::Unavailable { .. } | StoreError::RateLimited { .. } | StoreError::Contended(_) => {
+                Failure::Other
+            }
         };
     }
     if error.is::<BadReference>() {

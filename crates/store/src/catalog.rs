@@ -110,6 +110,20 @@ impl Store {
         }
     }
 
+    /// Whether a whole listing has this file. One attempt.
+    pub(crate) async fn lists(&self, path: &str) -> Result<bool, StoreError> {
+        let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
+        Ok(match &*self.backend {
+            Backend::Directory(_) => self.names_in(folder).await?.iter().any(|it| it == name),
+            Backend::Remote(remote) => all_pages(|it| remote.page(path, it)).await?.contains(&String::new()),
+        })
+    }
+
+    /// Whether it may go on showing our files as they were before another machine wrote them.
+    pub(crate) fn may_be_stale(&self) -> bool {
+        matches!(&*self.backend, Backend::Directory(it) if it.is_in_user_space())
+    }
+
     /// The sorted paths under one of our folders, relative to it.
     pub(crate) async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         self.objects()?;

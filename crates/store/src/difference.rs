@@ -34,12 +34,20 @@ impl Store {
     /// The steps that lead to a version, the newest first. Each one's base is the next one's version. One attempt,
     /// like [`Self::read`].
     pub async fn differences(&self, version: Digest) -> Result<Vec<Difference>, StoreError> {
+        match self.all_differences(version).await {
+            // A load does without them.
+            Err(StoreError::Denied { .. }) => Ok(Vec::new()),
+            steps => steps,
+        }
+    }
+
+    /// The same for a writer, who must not take a denied index for none.
+    pub(crate) async fn all_differences(&self, version: Digest) -> Result<Vec<Difference>, StoreError> {
         let path = index_path(version);
         let decode =
             |bytes: &[u8]| Difference::decode(bytes, version).map_err(|it| StoreError::damaged(&path, it));
         match self.read_decoded(&path, MAX_INDEX_BYTES, decode).await {
-            // S3 answers 403 for what it lacks, to a login that may not list.
-            Err(StoreError::Missing(_) | StoreError::Denied { .. }) => Ok(Vec::new()),
+            Err(StoreError::Missing(_)) => Ok(Vec::new()),
             steps => steps,
         }
     }

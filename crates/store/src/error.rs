@@ -28,8 +28,11 @@ pub enum StoreError {
         .0.join("\n  ")
     )]
     Incomplete(Vec<String>),
-    #[error("{tag} may have moved, and could not be moved back; `chainload resolve` shows it: {cause}")]
-    OutcomeUnknown { tag: String, cause: String },
+    #[error("{doubt}; it is safe to run this again: {cause}")]
+    OutcomeUnknown { doubt: String, cause: String },
+    /// Another command is in the way.
+    #[error("{0}")]
+    Contended(String),
     /// A hub or a registry lacks it.
     #[error("{0}")]
     NotAtSource(String),
@@ -45,11 +48,18 @@ pub enum StoreError {
 impl StoreError {
     /// Whether trying again is pointless until a person has acted.
     pub fn is_permanent(&self) -> bool {
-        !matches!(self, Self::Unavailable { .. } | Self::RateLimited { .. })
+        !matches!(self, Self::Unavailable { .. } | Self::RateLimited { .. } | Self::Contended(_))
     }
 
     pub fn is_not_found(&self) -> bool {
         matches!(self, Self::UnknownVersion(_) | Self::UnknownTag(_) | Self::Missing(_))
+    }
+
+    pub(crate) fn unknown_if(self, may_have_moved: bool, subject: &str) -> Self {
+        if !may_have_moved || matches!(self, Self::OutcomeUnknown { .. }) {
+            return self;
+        }
+        Self::OutcomeUnknown { doubt: format!("{subject} may have moved"), cause: self.to_string() }
     }
 
     pub(crate) fn damaged(path: impl Display, cause: impl Display) -> Self {

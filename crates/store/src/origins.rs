@@ -9,18 +9,39 @@ use chainload_model::{Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Store, StoreError, is_source,
+    Selection, Store, StoreError, is_source,
     layout::{OWN_FOLDER, record_path},
     moves::{
         Moves,
-        format::{Move, Value},
-        series::Series,
+        format::Value,
+        series::{Last, Series},
     },
     retry::retrying,
     source::canonical::canonical,
 };
 
 const ORIGINS_AT_ONCE: usize = 16;
+
+/// A publisher's wish that a URL should stand for its version.
+#[derive(Debug)]
+pub struct Naming {
+    url: String,
+    /// Whether it gives way to any version that the URL stands for already.
+    is_once: bool,
+    /// What the URL stood for before its source was asked.
+    seen: Vec<ModelRef>,
+}
+
+impl Naming {
+    /// For the URL of one commit or digest.
+    pub(crate) fn of_exact(url: &str) -> Result<Self, StoreError> {
+        Ok(Self { url: canonical(url)?, is_once: false, seen: Vec::new() })
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        &self.url
+    }
+}
 
 impl Store {
     /// What a tag, or the URL of a source, stands for now. The source itself is not asked.
@@ -63,24 +84,74 @@ impl Store {
             _ => return self.untag(&text.parse()?).await.map(Vec::from_iter),
         };
         self.objects()?;
-        let was = match origin.models().await {
+        let is_sound = match origin.models().await {
             Ok(models) if models.is_empty() => {
                 return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(text.into())));
             }
-            Err(StoreError::Damaged { .. } | StoreError::Missing(_)) => Vec::new(),
-            models => models?,
+            Err(StoreError::Damaged { .. } | StoreError::Missing(_) | StoreError::Contended(_)) => false,
+            models => models.map(|_| true)?,
         };
-        origin.set(None).await.map(|()| was)
+        let remove =
+            |last: &Last<_>| (!is_sound || last.trouble.is_some() || !listed(last).is_empty()).then(Vec::new);
+        let change = origin.0.change(text, remove).await?;
+        if !change.is_made {
+            return Err(StoreError::UnknownTag(text.into()));
+        }
+        Ok(change.before.filter(|_| is_sound).map(|it| it.value).unwrap_or_default())
     }
 
-    pub(crate) async fn note_origin(&self, url: &str, model: &ModelRef) -> Result<(), StoreError> {
+    /// Due before the source is asked what `url` leads to.
+    pub async fn begin_naming(&self, url: &str, is_once: bool) -> Result<Naming, StoreError> {
         let url = canonical(url)?;
-        let origin = Origin::new(self, &url);
+        let seen = match Origin::new(self, &url).models().await {
+            Err(error @ (StoreError::Unavailable { .. } | StoreError::Denied { .. })) => return Err(error),
+            // Publishing again is what mends it.
+            seen => seen.ok().filter(|_| !is_once).unwrap_or_default(),
+        };
+        Ok(Naming { url, is_once, seen })
+    }
+
+    /// Lets the URL stand for `model`, which was published from its `exact` commit or digest, unless another publisher has
+    /// got further meanwhile. Gives the version that the caller should go on with.
+    pub(crate) async fn note_origin(
+        &self,
+        Naming { url, is_once, seen }: &Naming,
+        exact: &str,
+        model: &ModelRef,
+    ) -> Result<ModelRef, StoreError> {
+        let (origin, mut seen) = (Origin::new(self, url), seen.clone());
         let as_private_as_record =
             Moves { store: self, head: origin.0.files.head.clone(), forerunner: record_path(model) };
-        as_private_as_record.write("url", url + "\n").await?;
-        origin.set(Some(model)).await?;
-        self.keep_named(model).await
+        as_private_as_record.write("url", format!("{url}\n")).await?;
+        loop {
+            let add = |last: &Last<_>| {
+                let is_news = |it: &ModelRef| !seen.contains(it) && (*is_once || it.name == model.name);
+                let is_done = last.trouble.is_none() && listed(last).last() == Some(model);
+                // What a denied move says of other names would be lost.
+                let is_blind = matches!(last.trouble, Some(StoreError::Denied { .. }));
+                let is_overtaken = last.trouble.is_none() && listed(last).iter().any(is_news);
+                let others = listed(last).iter().filter(|it| it.name != model.name);
+                (!is_done && !is_blind && !is_overtaken).then(|| others.chain([model]).cloned().collect())
+            };
+            let change = origin.0.change(url, add).await?;
+            seen = change.before.map(|it| it.value).unwrap_or_default();
+            if change.is_made || seen.last() == Some(model) {
+                self.keep_named(model).await.map_err(|it| it.unknown_if(change.is_made, url))?;
+                return Ok(model.clone());
+            }
+            if *is_once && let Some(first) = self.published_from(url).await? {
+                return Ok(first);
+            }
+            if !is_once
+                && *url != canonical(exact)?
+                && self.sources.downloads(url, &Selection::default()).await?.0 != exact
+            {
+                tracing::warn!(
+                    "{url} has moved on and been published again meanwhile, so it stays with that version"
+                );
+                return Ok(model.clone());
+            }
+        }
     }
 
     /// The URLs that stand for each version. One whose text an earlier build did not keep is given as `origins/HASH`.
@@ -124,13 +195,6 @@ impl<'a> Origin<'a> {
         Self(Series::new(files, |path, cause| StoreError::damaged(path, cause)))
     }
 
-    /// Adds a version in place of its name's last, or removes them all.
-    async fn set(&self, model: Option<&ModelRef>) -> Result<(), StoreError> {
-        let files = &self.0.files;
-        let number = files.contend(|| Box::pin(self.try_to_set(model))).await?;
-        self.0.set_start(number).await
-    }
-
     async fn models(&self) -> Result<Vec<ModelRef>, StoreError> {
         Ok(self.read().await?.1)
     }
@@ -138,49 +202,17 @@ impl<'a> Origin<'a> {
     /// With the number of the last move.
     async fn read(&self) -> Result<(u64, Vec<ModelRef>), StoreError> {
         let Some(known) = self.0.start().await? else { return Ok(Default::default()) };
-        Ok(self.0.last_from(known).await?.unwrap_or_default())
-    }
-
-    /// Returns the move's number, or `None` if a rival was in the way.
-    ///
-    /// A move counts only if the next number is still free once it has landed. Whoever takes that one reads the earlier
-    /// moves only afterwards, and so carries this one's lines on.
-    async fn try_to_set(&self, model: Option<&ModelRef>) -> Result<Option<u64>, StoreError> {
-        let files = &self.0.files;
-        let known = match self.0.start().await {
-            Err(StoreError::Damaged { .. }) => 0,
-            known => known?.unwrap_or(0),
-        };
-        let Some(number) = files.take_number(known).await? else { return Ok(None) };
-        let last = self.last_sound(known, number).await?;
-        let earlier = last.iter().flat_map(|it| &it.value);
-        let models = earlier.filter(|it| model.is_some_and(|new| it.name != new.name)).chain(model);
-        files.write(number, Move::after(last.as_ref(), number, models.cloned().collect()).encode()).await?;
-        Ok((!retrying(|| files.is_taken(number + 1)).await?).then_some(number))
-    }
-
-    /// Of those below `number`. Publishing again is what mends a damaged move.
-    async fn last_sound(&self, known: u64, number: u64) -> Result<Option<Move<Vec<ModelRef>>>, StoreError> {
-        let (mut later, trouble) = self.0.readable_between(known, number).await?;
-        trouble.filter(|it| !matches!(it, StoreError::Damaged { .. })).map_or(Ok(()), Err)?;
-        later.retain(|it| it.unix_nanos.is_some());
-        if !later.is_empty() {
-            return Ok(later.pop());
-        }
-        for number in (1..=known).rev() {
-            match self.0.read(&self.0.files.path(number), |text| Move::decode(text, number)).await {
-                Ok(None) if !retrying(|| self.0.files.is_taken(number)).await? => break,
-                Ok(None) | Err(StoreError::Damaged { .. }) => {}
-                found => return found,
-            }
-        }
-        Ok(None)
+        Ok(self.0.current(known).await?.map(|it| (it.number, it.value)).unwrap_or_default())
     }
 
     async fn url(&self) -> Option<String> {
         let url = self.0.read(&self.0.files.path("url"), |text| Ok(text.trim().to_owned())).await;
         url.ok()?.filter(|it| !it.is_empty())
     }
+}
+
+fn listed(last: &Last<Vec<ModelRef>>) -> &[ModelRef] {
+    last.step.as_ref().map_or(&[], |it| &it.value)
 }
 
 impl Value for Vec<ModelRef> {

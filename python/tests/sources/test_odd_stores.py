@@ -259,7 +259,11 @@ def test_over_plain_http_a_damaged_tag_is_neither_absent_nor_stale(
         return cluster.command("resolve", "m:prod", "--store", web.url)
 
     with Server(answer) as web:
-        assert resolve_after_damage_to(tags / "m@prod@moves@2.taken").stdout.strip() == refs[1]
+        found = resolve_after_damage_to(tags / "m@prod@moves@2.taken")
+        if lacking == "403":
+            assert_fails(found, DENIED, "404")
+        else:
+            assert found.stdout.strip() == refs[1]
         failure = (
             (DENIED,)
             if junk is None
@@ -267,6 +271,7 @@ def test_over_plain_http_a_damaged_tag_is_neither_absent_nor_stale(
             if len(junk) > 4096
             else (BAD_REQUEST, "damaged")
         )
+        failure = (DENIED,) if lacking == "403" else failure
         assert_fails(resolve_after_damage_to(*tags.iterdir()), *failure)
         if junk:
             for path in tags.glob("m@prod@moves@*"):

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, NO_SUCH_VERSION, assert_fails
-from server import Server
+from server import Exchange, Server
 from test_tags import FOLDERS, publish_all, resolve, tag, writes_tag
 
 HEAD = ".chainload/tags/m@prod"
@@ -108,7 +108,16 @@ def test_a_tag_is_always_what_was_last_confirmed(rig, seed):
         if act == 0:
             rig.bucket.objects = other_store | rig.bucket.objects
         elif act == 1:
-            assert_fails(rig.tag_through(deny_nth_write(draw.randrange(5) % WRITES), version), DENIED)
+            deny, denied = deny_nth_write(draw.randrange(5) % WRITES), []
+
+            def note(method, key, deny=deny, denied=denied):
+                denied.extend([key] if (answer := deny(method, key)) else [])
+                return answer
+
+            outcome = rig.tag_through(note, version)
+            # The head is only a hint.
+            assert_fails(outcome, 0 if denied == [f"{HEAD}@moves"] else DENIED)
+            confirmed = confirmed if outcome.returncode else version
         elif act == 2:
             rig.write_by_hand(version)
             rig.assert_refused("in doubt")
@@ -283,17 +292,82 @@ def test_the_history_has_each_change_once_with_its_own_time(rig):
     assert all(began <= since <= time.time() for version, since in history if version != 2)
 
 
-def test_a_login_that_may_neither_read_nor_write_the_head_leaves_the_tag(rig):
+def test_a_login_that_may_neither_read_nor_write_the_head_says_that_the_outcome_is_unknown(rig: Rig) -> None:
     rig.tag(0)
-    assert_fails(rig.tag_through(lambda method, key: key == f"{HEAD}@moves" and (403, {}, b""), 1), DENIED)
-    assert rig.version() == 0
-
-
-def test_a_tag_that_cannot_be_moved_back_says_that_its_outcome_is_unknown(rig: Rig) -> None:
-    rig.tag(0)
-    failed = rig.tag_through(lambda method, _: method == "PUT" and rig.version() == 1 and (403, {}, b""), 1)
+    failed = rig.tag_through(lambda method, key: key == f"{HEAD}@moves" and (403, {}, b""), 1)
     assert_fails(failed, 74, "may have moved")
-    assert rig.version() == 1
+    rig.tag(1)
+    assert [version for version, _ in rig.history()] == [1, 0]
+
+
+def test_a_move_that_gets_no_answer_is_unknown_and_is_not_taken_back(rig: Rig) -> None:
+    def lose_answer(exchange: Exchange) -> object:
+        answer = rig.bucket.answer(exchange)
+        return (503, {}, b"") if exchange.method == "PUT" and rig.version() == 1 else answer
+
+    rig.tag(0)
+    with Server(lose_answer) as gateway:
+        store = rig.bucket.store.replace(rig.bucket.url, gateway.url)
+        assert_fails(rig.cluster.command("tag", rig.refs[1], "prod", "--store", store), 74, "may have moved")
+    assert [version for version, _ in rig.history()] == [1, 0]
+
+
+def test_tagging_the_same_version_again_adds_no_file(rig: Rig) -> None:
+    rig.tag(0, 1)
+    before = rig.files()
+    rig.tag(1, 1)
+    assert rig.files() == before
+
+
+def test_tagging_the_same_version_again_overrules_a_request_that_is_still_on_its_way(rig: Rig) -> None:
+    rig.tag(0, 1)
+    late = {f"{HEAD}@moves@2": rig.bucket.objects.pop(f"{HEAD}@moves@2")}
+    rig.bucket.objects[f"{HEAD}@moves"] = b"1\n"
+    rig.tag(0)
+    rig.bucket.objects |= late
+    assert [version for version, _ in rig.history()] == [rig.version()] == [0]
+
+
+@pytest.mark.parametrize("first", range(6))
+def test_no_two_denied_requests_give_an_old_version(rig: Rig, first: int) -> None:
+    rig.tag(0, 1, 0, 2)
+    for second in range(first + 1, 8):
+        denials = (number in (first, second) for number in itertools.count())
+        found = rig.run_through(lambda *_, it=denials: next(it) and (403, {}, b""), "resolve", "m:prod")
+        assert (found.returncode, found.stdout.strip()) in [(0, rig.refs[2]), (DENIED, "")]
+
+
+def test_a_tag_that_is_listed_and_denied_is_not_absent(rig: Rig) -> None:
+    def deny(method: str, key: str) -> object:
+        return key in rig.files() and (403, {}, b"")
+
+    rig.tag(0)
+    assert_fails(rig.run_through(deny, "resolve", "m:prod"), DENIED)
+    assert rig.run_through(deny, "gc", "--without-fleet", "--keep=0").returncode != 0
+
+
+@pytest.mark.parametrize("lacks", [["3"], ["3", "3.taken"], ["3", "3.taken", "2", "2.taken"]])
+def test_a_backup_whose_head_is_newer_than_its_moves_has_the_tag(rig: Rig, lacks: list[str]) -> None:
+    rig.tag(0, 1, 2)
+    for part in lacks:
+        del rig.bucket.objects[f"{HEAD}@moves@{part}"]
+    kept = [0] if "2" in lacks else [1, 0]
+    assert [version for version, _ in rig.history()] == kept and rig.version() == kept[0]
+    rig.tag(2)
+    assert [version for version, _ in rig.history()] == [2, *kept]
+
+
+@pytest.mark.parametrize("write", range(WRITES - 1))
+def test_back_fails_if_the_tag_has_moved_since_it_looked(rig: Rig, write: int) -> None:
+    rig.tag(0, 1)
+    writes = itertools.count()
+
+    def overtake(method: str, key: str) -> None:
+        if method == "PUT" and next(writes) == write:
+            rig.tag(2)
+
+    assert_fails(rig.run_through(overtake, "tag", "--back", "m:prod"), 1, "has moved meanwhile")
+    assert [version for version, _ in rig.history()] == [2, 1, 0]
 
 
 def test_back_goes_to_the_last_other_version_and_passes_over_failures_and_removals(rig: Rig) -> None:
@@ -304,11 +378,15 @@ def test_back_goes_to_the_last_other_version_and_passes_over_failures_and_remova
     rig.tag_as("0.3.0", 0)
     assert_fails(back(), BAD_REQUEST, "no earlier version")
     rig.tag(1, 1)
-    assert_fails(rig.tag_through(deny_nth_write(WRITES - 1), 2), DENIED)
-    for version in 0, 1:
-        assert (back().stdout.strip(), rig.version()) == (rig.refs[version], version)
+    assert_fails(rig.tag_through(deny_nth_write(WRITES - 2), 2), DENIED)
+    for is_repeat in False, True:
+        said = back()
+        assert (said.stdout.strip(), rig.version()) == (rig.refs[0], 0)
+        assert (f"chainload tag {rig.refs[1]} prod" in said.stderr) == is_repeat
+    rig.tag(1)
     rig.cluster.command("untag", "m:prod", "--store", rig.bucket.store, check=True)
     assert back().stdout.strip() == rig.refs[1]
+    rig.tag(0, 1)
     del rig.bucket.objects["0/w"]
     assert_fails(back(), BAD_DATA, "0/w")
     assert rig.version() == 1

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from bucket import Bucket
-from checks import BAD_REQUEST, assert_fails, load, read_folder
+from checks import BAD_REQUEST, DENIED, assert_fails, load, read_folder
 from conftest import BINARY, Cluster, wait_until
 from server import Exchange, Server, served
 
@@ -83,22 +83,33 @@ def test_the_request_of_a_killed_command_undoes_no_later_one(cluster: Cluster, h
 def test_a_crowd_that_sets_one_tag_all_succeed_and_share_no_number(cluster: Cluster) -> None:
     with Bucket(dict(FOLDERS)) as bucket, ThreadPoolExecutor(18) as pool:
         list(pool.map(lambda ref: tag(cluster, ref, bucket.store), publish_all(cluster, bucket) * 6))
-        moves = [it.path for it in bucket.log if writes_tag(it) and re.search(r"%40\d+$", it.path)]
-        assert len(moves) == len(set(moves)) == 18
+        moves = {(it.path, it.body) for it in bucket.log if writes_tag(it) and re.search(r"%40\d+$", it.path)}
+        assert len(moves) == len(dict(moves)) >= len(FOLDERS)
 
 
-def test_a_tag_needs_no_listing_no_head_and_no_condition(cluster: Cluster) -> None:
+@pytest.mark.parametrize("lacking", [404, 403])
+def test_a_tag_needs_no_listing_no_head_and_no_condition_but_only_a_404(
+    cluster: Cluster, lacking: int
+) -> None:
     def answer(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
         has_condition = any(name.lower().startswith("if-") for name in exchange.headers)
         if "?" in exchange.path or exchange.method == "HEAD" or has_condition:
             return 501, {}, b""
         status, headers, body = bucket.answer(exchange)
-        return 403 if status == 404 else status, headers, body
+        return lacking if status == 404 else status, headers, body
 
     with Bucket(dict(FOLDERS)) as bucket, Server(answer) as gateway:
         for ref in publish_all(cluster, bucket):
-            tag(cluster, ref, bucket.store.replace(bucket.url, gateway.url))
-            assert resolve(cluster, f"{gateway.url}/bucket") == ref
+            store, web = bucket.store.replace(bucket.url, gateway.url), f"{gateway.url}/bucket"
+            if lacking == 404:
+                tag(cluster, ref, store)
+                assert resolve(cluster, web) == ref
+            else:
+                assert_fails(cluster.command("tag", ref, "prod", "--store", store), DENIED, "404")
+                tag(cluster, ref, bucket.store)
+                for it in store, web:
+                    assert_fails(cluster.command("resolve", "m:prod", "--store", it), DENIED, "404")
+                    assert resolve(cluster, it, ref) == ref
 
 
 def test_the_versions_and_tags_of_0_2_0_carry_over(cluster: Cluster) -> None:

@@ -69,7 +69,7 @@ def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster):
 def can_read_tag(cluster: Cluster, user: int, group: int) -> bool:
     as_them = {"user": user, "group": group, "extra_groups": [], "capture_output": True}
     return not subprocess.run(
-        ["cat", "m@prod@moves", "m@prod@moves@2"], cwd=cluster.store / ".chainload/tags", **as_them
+        ["cat", "m@prod@moves", "m@prod@moves@1"], cwd=cluster.store / ".chainload/tags", **as_them
     ).returncode
 
 

@@ -67,7 +67,7 @@ def test_tag_sees_a_lost_manifest_where_absence_is_denied(cluster: Cluster) -> N
 @pytest.mark.parametrize("rights", [["/.chainload/"], ["/.chainload/tags/", "/.chainload/versions/"]])
 def test_a_login_that_can_see_no_sign_of_the_files_must_say_so(cluster: Cluster, rights: list[str]) -> None:
     def is_denied(path: str, status: int) -> bool:
-        return status == 404 or not any(it in path for it in rights)
+        return status == 404 and "/tags/" not in path or not any(it in path for it in rights)
 
     with tagging(cluster, is_denied) as (objects, tag):
         assert_fails(tag(), DENIED, "--allow-incomplete")

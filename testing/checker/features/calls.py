@@ -71,7 +71,7 @@ def commands_answer(history: History) -> Iterator[str]:
     """With a listed code, and a cause for any but 0."""
     for call in history.of["call"]:
         codes = [None, 0, 1, 65, 66, 69, 76, 124]
-        codes += [74] * (call["verb"] in ("pin", "unpin", "evict", "prefetch", "tag", "untag"))
+        codes += [74] * (call["verb"] in ("pin", "unpin", "evict", "prefetch", "publish", "tag", "untag"))
         codes += [2] * (call["verb"] == "publish")  # `gc` may have taken its files first.
         if call["has_hung"] or call["code"] not in codes or call["code"] and not call["err"]:
             yield f"{told(call)}: {call['err']!r}"

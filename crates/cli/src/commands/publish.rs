@@ -149,27 +149,25 @@ fn publish_once(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
 fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
     let url = &args.path;
     if !(args.upload && url.starts_with("hf://")) {
-        return publish(args, url, name);
+        return publish(args, url, name, args.once);
     }
     let earlier = |url| match args.once {
         true => args.with_store(async |store| store.published_from(url).await),
         false => Ok(None),
     };
+    let naming = args.with_store(async |store| store.begin_naming(url, args.once).await)?;
     let commit = args.with_store(async |store| store.url_of_commit(url).await)?;
     let (model, job) = match earlier(&commit)?.filter(|it| it.name == name) {
         Some(model) => (model, Job::of(0)),
-        None => publish(args, &commit, name)?,
+        None => publish(args, &commit, name, false)?,
     };
-    // Another has taken over our claim, and its version may be running by now.
-    if let Some(first) = earlier(url)? {
-        return Ok((first, job));
-    }
-    args.with_store(async |store| job.run(store.name_by_branch(url, &commit, &model)).await)?;
+    let model =
+        args.with_store(async |store| job.run(store.name_by_branch(&naming, &commit, &model)).await)?;
     Ok((model, job))
 }
 
 /// The steps that follow are part of its job, even before they know their own size.
-fn publish(args: &Args, path: &str, name: &str) -> anyhow::Result<(ModelRef, Job)> {
+fn publish(args: &Args, path: &str, name: &str, is_once: bool) -> anyhow::Result<(ModelRef, Job)> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
@@ -178,7 +176,7 @@ fn publish(args: &Args, path: &str, name: &str) -> anyhow::Result<(ModelRef, Job
         }
         let mut meter = Meter::new(name);
         let progress = paced(&mut meter, "copying");
-        let upload = store.download(path, name, &selection, chunk_bytes, progress).await;
+        let upload = store.download(path, name, &selection, chunk_bytes, is_once, progress).await;
         upload.inspect(|_| meter.finish("copied"))
     };
     let upload = args.upload.then(|| args.with_store(upload)).transpose()?;

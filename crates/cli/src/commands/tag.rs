@@ -13,7 +13,7 @@ pub struct Args {
     /// The tag to set or move, such as prod
     #[arg(required_unless_present = "back")]
     tag: Option<String>,
-    /// Move this tag to the version that it named before, and print that; doing it twice returns to the present one
+    /// Move this tag to the version that it named before, and print that; straight after another --back it stays where it is
     #[arg(long, env = "CHAINLOAD_BACK", value_name = "NAME:TAG", conflicts_with_all = ["model", "tag"])]
     back: Option<Tag>,
     #[command(flatten)]

@@ -41,6 +41,7 @@ impl Store {
     pub(super) async fn stamp_of(&self, path: &str) -> Option<u64> {
         let place = parse_path(path).ok()?;
         let found = match &*self.backend {
+            Backend::Directory(directory) if directory.is_in_memory(path) => return None,
             Backend::Directory(directory) => directory.list(&place, &Selection::default()).await,
             Backend::Remote(remote) => remote.list(&place).await,
         };

@@ -1,7 +1,7 @@
 //! A move's file. Numbers follow its value on lines of their own, in binary, as spaces and tabs.
 
 /// What a move sets.
-pub trait Value: Sized + Send + Sync {
+pub trait Value: Clone + Send + Sync {
     const MAX_FILE_BYTES: usize;
 
     /// With no white space at its ends.
@@ -45,6 +45,11 @@ impl<V: Value> Move<V> {
     pub fn encode(&self) -> String {
         let follows = self.follows.into_iter().flat_map(|it| [it.number, it.hash]);
         encode(&self.value, self.unix_nanos.into_iter().chain(follows))
+    }
+
+    pub fn map<W>(self, change: impl FnOnce(V) -> W) -> Move<W> {
+        let Self { number, value, unix_nanos, follows } = self;
+        Move { number, value: change(value), unix_nanos, follows }
     }
 
     pub fn id(&self) -> MoveId {

@@ -5,15 +5,22 @@
 //! HEAD           has a recent move's number. Readers start there, and go up.
 //! HEAD@N.taken   number N is used up. These have no gaps.
 //! HEAD@N         move N. Only its number's winner writes it, and may have died first.
+//! HEAD@N.fenced  a later writer did not find move N, and may pass over it
 //! HEAD@turn      the word of whoever last tried for a number
 //! ```
 //!
 //! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
+//! But a store must say what it lacks: by 404, or else in a listing.
 
+pub mod change;
 pub mod format;
 pub mod series;
 
-use std::{fmt, time::Duration};
+use std::{
+    fmt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use self::format::encode_numbers;
 use crate::{Store, StoreError, backend::Backend, layout::parse_path, retry::retrying};
@@ -57,8 +64,7 @@ impl<'a> Moves<'a> {
             let pause = (began.elapsed() * tries * tries).min(LONGEST_PAUSE);
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
         }
-        let cause = "it keeps changing while we set it".into();
-        Err(StoreError::Unavailable { path: self.head.clone(), cause })
+        Err(StoreError::Contended(format!("{} keeps changing while we set it; try again", self.head)))
     }
 
     /// The next number above `known`, or `None` if a rival was in the way.
@@ -96,6 +102,26 @@ impl<'a> Moves<'a> {
         retrying(|| self.write_once(&part, text.clone())).await
     }
 
+    /// The same, and whether the file has landed or may yet.
+    async fn send(&self, number: u64, text: String) -> (Result<(), StoreError>, bool) {
+        let (path, may_land) = (self.path(number), AtomicBool::new(false));
+        let attempt = || async {
+            let outcome = self.store.write_once(&path, text.clone().into(), &self.forerunner).await;
+            may_land.fetch_or(!outcome.as_ref().is_err_and(StoreError::is_permanent), Relaxed);
+            outcome?;
+            self.store.sync(&path).await
+        };
+        (retrying(attempt).await, may_land.into_inner())
+    }
+
+    async fn fence(&self, number: u64) -> Result<(), StoreError> {
+        self.write(fenced(number), "\n".into()).await
+    }
+
+    async fn is_fenced(&self, number: u64) -> Result<bool, StoreError> {
+        retrying(|| self.has_mark(fenced(number))).await
+    }
+
     async fn write_once(&self, part: impl fmt::Display, text: String) -> Result<(), StoreError> {
         self.write_at(&self.path(part), text).await
     }
@@ -118,41 +144,49 @@ impl<'a> Moves<'a> {
     }
 
     pub async fn is_taken(&self, number: u64) -> Result<bool, StoreError> {
-        let path = self.path(taken(number));
+        self.has_mark(taken(number)).await
+    }
+
+    async fn has_mark(&self, part: String) -> Result<bool, StoreError> {
+        let path = self.path(part);
         match self.store.read_whole(&path, MAX_MARK_BYTES).await {
             Ok(bytes) if bytes.trim_ascii().is_empty() => Ok(true),
+            Err(StoreError::Missing(_)) => Ok(false),
             // It may be damaged, or hidden by another publisher's umask.
-            Ok(_) | Err(StoreError::Damaged { .. }) => self.exists(&path).await,
-            Err(error) if self.is_absent(&path, &error).await? => Ok(false),
-            Err(StoreError::Denied { .. }) => self.exists(&path).await,
+            Ok(_) | Err(StoreError::Damaged { .. } | StoreError::Denied { .. }) => self.exists(&path).await,
             Err(error) => Err(error),
         }
     }
 
-    /// Whether that error of a read means that there is no such file.
-    pub async fn is_absent(&self, path: &str, error: &StoreError) -> Result<bool, StoreError> {
-        match error {
-            StoreError::Denied { .. } if self.store.objects().is_err() => Ok(!self.exists(path).await?),
-            _ => Ok(self.may_mean_absent(error)),
-        }
-    }
-
-    /// For a file that cannot be read or decoded. Some web servers answer with 403 or a page for what they lack, and none
-    /// has listings. So there a file exists if its answer is unlike that for a name that nobody writes.
+    /// For a file that cannot be read or decoded. A web server has no listings, and some answer with a page for what they
+    /// lack. So there a file exists if its answer is unlike that for a name that nobody writes.
     pub async fn exists(&self, path: &str) -> Result<bool, StoreError> {
+        let cannot_tell = |cause| StoreError::Denied {
+            path: path.into(),
+            cause: format!(
+                "it may only be absent, but the store must then answer 404, or allow a listing: {cause}"
+            ),
+        };
         let (Backend::Remote(web), Err(_)) = (&*self.store.backend, self.store.objects()) else {
-            let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
-            return Ok(self.store.names_in(folder).await?.iter().any(|it| it == name));
+            return self.store.lists(path).await.map_err(|error| match error {
+                StoreError::Denied { cause, .. } | StoreError::Invalid(cause) => cannot_tell(cause),
+                other => other,
+            });
         };
         let answer = async |path: &str| match web.read_start(&parse_path(path)?, PAGE_START_BYTES).await {
             Ok(bytes) => Ok(Answer::Begins(bytes.iter().copied().take(PAGE_START_BYTES).collect())),
             Err(StoreError::Missing(_)) => Ok(Answer::Missing),
-            Err(StoreError::Denied { .. }) => Ok(Answer::Denied),
+            Err(StoreError::Denied { cause, .. }) => Err(cannot_tell(cause)),
             Err(error) => Err(error),
         };
         let never = self.path(taken(0));
-        let (found, lacking) = (answer(path).await?, answer(&never).await?);
-        if found == Answer::Missing || found == lacking {
+        let found = match answer(path).await {
+            Ok(Answer::Missing) => return Ok(false),
+            Err(StoreError::Denied { .. }) => None,
+            found => Some(found?),
+        };
+        let lacking = answer(&never).await?;
+        if found.as_ref() == Some(&lacking) {
             return Ok(false);
         }
         if answer(&never).await? != lacking {
@@ -161,23 +195,18 @@ impl<'a> Moves<'a> {
         }
         Ok(true)
     }
-
-    /// S3 answers 403 for what it lacks, to a login that may not list.
-    pub fn may_mean_absent(&self, error: &StoreError) -> bool {
-        matches!(
-            (error, &*self.store.backend),
-            (StoreError::Missing(_), _) | (StoreError::Denied { .. }, Backend::Remote(_))
-        )
-    }
 }
 
 #[derive(PartialEq)]
 enum Answer {
     Missing,
-    Denied,
     Begins(Vec<u8>),
 }
 
 fn taken(number: u64) -> String {
     format!("{number}.taken")
+}
+
+fn fenced(number: u64) -> String {
+    format!("{number}.fenced")
 }

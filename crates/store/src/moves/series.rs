@@ -1,12 +1,12 @@
 //! Which of an entry's moves count.
 //!
-//! The head is believed. A writer names its move there only if the next number was still free once that move had landed.
-//! So every later writer has seen it, and a higher move counts only if it descends from it. Any other comes from another
-//! history: a copy of another store, or what a writer's stale view hid from it. Rivals may name the same forerunner.
+//! The head names a move that stands, so a higher move counts only if it descends from that one. Any other comes from
+//! another history: a copy of another store, or what a writer's stale view hid from it. A backup may have a head without
+//! its move. The highest move below it then takes its place.
 //!
-//! A move by 55530738 names none, so above the head nothing tells whether it was made here. That is an error.
+//! A move by 55530738 names no forerunner, so above the head nothing tells whether it was made here. That is an error.
 
-use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow};
+use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow, time::Duration};
 
 use object_store::ObjectStoreExt;
 
@@ -15,6 +15,12 @@ use super::{
     format::{Move, Value},
 };
 use crate::{StoreError, layout::parse_path, retry::retrying};
+
+/// Further below the head, it is as quick to search upwards from the first move.
+const MAX_MOVES_BEHIND: usize = 100;
+/// Pauses of 20 ms, doubling: about 5 s for one of two rivals to settle a fenced move.
+const FENCED_LOOKS: u32 = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
 
 /// Makes the error for a file that cannot be decoded, from its path and the cause.
 type Damaged<'a> = Box<dyn Fn(&str, String) -> StoreError + Send + Sync + 'a>;
@@ -25,6 +31,24 @@ pub struct Series<'a, V> {
     pub has_seen_head: bool,
     damaged: Damaged<'a>,
     values: PhantomData<V>,
+}
+
+/// The end of a series.
+pub struct Last<V> {
+    /// The head's move, or the one that takes its place.
+    pub known: u64,
+    /// The last that counts and can be read.
+    pub step: Option<Move<V>>,
+    /// Why a later one cannot be read.
+    pub trouble: Option<StoreError>,
+    /// The later numbers that are taken, and have no move.
+    pub gaps: Vec<u64>,
+}
+
+impl<V> Last<V> {
+    pub fn number(&self) -> u64 {
+        self.step.as_ref().map_or(0, |it| it.number)
+    }
 }
 
 impl<'a, V: Value> Series<'a, V> {
@@ -38,54 +62,83 @@ impl<'a, V: Value> Series<'a, V> {
         self.read(&self.files.head, decode).await
     }
 
-    pub async fn set_start(&self, number: u64) -> Result<(), StoreError> {
+    pub(super) async fn set_start(&self, number: u64) -> Result<(), StoreError> {
         retrying(|| self.files.write_at(&self.files.head, format!("{number}\n"))).await
     }
 
-    /// The number of the last move and what it set, given that move `known` was made.
-    pub async fn last_from(&self, known: u64) -> Result<Option<(u64, V)>, StoreError> {
-        match self.last_above(known).await? {
-            None if known > 0 => {
-                let path = self.files.path(known);
-                self.read(&path, |text| V::decode(text.trim()))
-                    .await?
-                    .ok_or(StoreError::Missing(path))
-                    .map(|value| Some((known, value)))
+    /// The move that a reader goes by, given the head's number.
+    pub async fn current(&self, head: u64) -> Result<Option<Move<V>>, StoreError> {
+        for looks in 0..FENCED_LOOKS {
+            let Last { known, step, trouble, .. } = self.last(head, None).await?;
+            trouble.map_or(Ok(()), Err)?;
+            match step {
+                None if head > 0 => return Err(StoreError::Missing(self.files.path(head))),
+                Some(it) if it.number > known && self.files.is_fenced(it.number).await? => {}
+                step => return Ok(step),
             }
-            last => Ok(last.map(|it| (it.number, it.value))),
+            tokio::time::sleep(FIRST_PAUSE * (1 << looks)).await;
         }
+        Err(StoreError::Contended(format!(
+            "two commands were setting {} at once, and neither has finished; repeat one of them",
+            self.files.head
+        )))
     }
 
-    /// The last move that counts, if that is above `known`.
-    pub async fn last_above(&self, known: u64) -> Result<Option<Move<V>>, StoreError> {
-        let mut moves = self.between(known, self.end(known).await?).await?;
-        if let Some(undated) = moves.iter().find(|it| it.unix_nanos.is_none()) {
-            let cause = "a move that has no date may have been copied from another store".into();
-            return Err((self.damaged)(&self.files.path(undated.number), cause));
+    /// Among the moves below `end`, or else among all.
+    pub(super) async fn last(&self, head: u64, end: Option<u64>) -> Result<Last<V>, StoreError> {
+        let mut base = Last { known: 0, step: None, trouble: None, gaps: Vec::new() };
+        for number in (1..=head).rev().take(MAX_MOVES_BEHIND) {
+            match self.read_move(number).await {
+                Ok(None) => continue,
+                Ok(step) => base.step = step,
+                Err(error) if error.is_permanent() => _ = base.trouble.get_or_insert(error),
+                Err(error) => return Err(error),
+            }
+            base.known = base.known.max(number);
+            if base.step.is_some() || matches!(base.trouble, Some(StoreError::Denied { .. })) {
+                break;
+            }
         }
-        Ok(moves.pop())
+        let later = self.above(base.known, end).await?;
+        Ok(match later.step {
+            None => Last { trouble: later.trouble.or(base.trouble), gaps: later.gaps, ..base },
+            Some(_) => later,
+        })
     }
 
-    /// Shows each move that counts, and its time, from the last to the first.
+    /// The same among the moves above `known`.
+    pub async fn above(&self, known: u64, end: Option<u64>) -> Result<Last<V>, StoreError> {
+        let end = if let Some(end) = end { end } else { self.end(known).await? };
+        let Scan { mut moves, damage, gaps } = self.scan(known, end, self.has_seen_head).await?;
+        let undated = Vec::from_iter(moves.extract_if(.., |it| it.unix_nanos.is_none()));
+        let cause = || "a move that has no date may have been copied from another store".into();
+        let doubt = undated.first().map(|it| (self.damaged)(&self.files.path(it.number), cause()));
+        Ok(Last { known, step: moves.pop(), trouble: damage.or(doubt), gaps })
+    }
+
+    /// Shows each move that has counted, and its time, from move `top` to the first. `on_damage` is told why one cannot
+    /// be read.
     pub async fn walk_back(
         &self,
-        known: u64,
+        top: u64,
+        on_damage: impl Fn(StoreError) -> Result<(), StoreError>,
         mut visit: impl FnMut(Move<V>, u64) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, StoreError> {
-        let (mut from, mut to) = (known, self.end(known).await?);
-        loop {
-            let first = unless_unreadable(self.read_move(from).await)?;
-            let is_last = from == 0 || first.is_none() && !retrying(|| self.files.is_taken(from)).await?;
-            let next =
-                first.as_ref().and_then(|it| it.follows).map_or(from.saturating_sub(1), |it| it.number);
-            for step in self
-                .scan(from, to, self.has_seen_head && from == known)
-                .await?
-                .0
-                .into_iter()
-                .rev()
-                .chain(first)
-            {
+        let (mut number, mut is_named) = (top, true);
+        while number > 0 {
+            let step = match self.read_move(number).await {
+                Ok(None) if !retrying(|| self.files.is_taken(number)).await? => break,
+                Err(error) if error.is_permanent() => on_damage(error).map(|()| None)?,
+                found => found?,
+            };
+            let named = step.as_ref().and_then(|it| it.follows).map(|it| it.number);
+            // Until 0.4.0, a writer passed over its rival with no fence, and both moves counted.
+            let rivals = self.scan(named.unwrap_or(number), number, false).await?;
+            rivals.damage.map_or(Ok(()), &on_damage)?;
+            for step in step.into_iter().chain(rivals.moves.into_iter().rev()) {
+                if !(is_named && step.number == number) && self.files.is_fenced(step.number).await? {
+                    continue;
+                }
                 let time = match step.unix_nanos {
                     Some(time) => time,
                     None => self.time_of(&self.files.path(step.number)).await?,
@@ -94,11 +147,9 @@ impl<'a, V: Value> Series<'a, V> {
                     return Ok(ControlFlow::Break(()));
                 }
             }
-            if is_last {
-                return Ok(ControlFlow::Continue(()));
-            }
-            (from, to) = (next, from);
+            (number, is_named) = (named.unwrap_or(number - 1), named.is_some());
         }
+        Ok(ControlFlow::Continue(()))
     }
 
     pub async fn time_of(&self, path: &str) -> Result<u64, StoreError> {
@@ -107,58 +158,39 @@ impl<'a, V: Value> Series<'a, V> {
         Ok(retrying(look).await?.last_modified.timestamp_nanos_opt().unwrap_or(0).max(0) as u64)
     }
 
-    /// The moves strictly between two numbers that count if the lower does, in order.
-    pub async fn between(&self, low: u64, high: u64) -> Result<Vec<Move<V>>, StoreError> {
-        let (own, damage) = self.readable_between(low, high).await?;
-        damage.map_or(Ok(own), Err)
-    }
-
-    /// The same, and why a move after the last of them cannot be read. A later move mends a damaged one.
-    pub async fn readable_between(
-        &self,
-        low: u64,
-        high: u64,
-    ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
-        self.scan(low, high, self.has_seen_head).await
-    }
-
-    /// Unless `is_head`, a rival may have passed over move `low`.
-    pub async fn scan(
-        &self,
-        low: u64,
-        high: u64,
-        is_head: bool,
-    ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
-        let (mut own, mut foreign, mut damage) = (Vec::<Move<V>>::new(), BTreeSet::new(), None);
+    /// The moves strictly between two numbers that count if the lower does. Unless `is_head`, a rival may have passed over
+    /// move `low`.
+    pub async fn scan(&self, low: u64, high: u64, is_head: bool) -> Result<Scan<V>, StoreError> {
+        let mut found = Scan { moves: Vec::<Move<V>>::new(), damage: None, gaps: Vec::new() };
+        let mut foreign = BTreeSet::new();
         for number in low + 1..high {
-            let step = match self.read_move(number).await {
-                Ok(None) => continue,
-                Ok(Some(step)) => step,
-                Err(error) if error.is_permanent() => {
-                    damage = Some(error);
-                    continue;
+            let judged = async {
+                let Some(step) = self.read_move(number).await? else { return Ok(None) };
+                let counts = match step.follows {
+                    None => true,
+                    Some(named) if found.moves.iter().rev().any(|it| it.id() == named) => true,
+                    Some(named) if foreign.contains(&named.number) || is_head && named.number < low => false,
+                    Some(named) => match self.read_move(named.number).await {
+                        Ok(Some(earlier)) => earlier.id() == named,
+                        Ok(None) => !is_head || named.number == low,
+                        Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => true,
+                        Err(error) => return Err(error),
+                    },
+                };
+                Ok(Some((step, counts)))
+            };
+            match judged.await {
+                Ok(None) => found.gaps.push(number),
+                Ok(Some((_, false))) => _ = foreign.insert(number),
+                Ok(Some((step, true))) => {
+                    found.moves.push(step);
+                    (found.damage, found.gaps) = (None, Vec::new());
                 }
+                Err(error) if error.is_permanent() => found.damage = Some(error),
                 Err(error) => return Err(error),
-            };
-            let counts = match step.follows {
-                None => true,
-                Some(named) if own.iter().rev().any(|it| it.id() == named) => true,
-                Some(named) if foreign.contains(&named.number) || is_head && named.number < low => false,
-                Some(named) => match self.read_move(named.number).await {
-                    Ok(Some(found)) => found.id() == named,
-                    Ok(None) => !is_head || named.number == low,
-                    Err(error) if error.is_permanent() => true,
-                    Err(error) => return Err(error),
-                },
-            };
-            if counts {
-                own.push(step);
-                damage = None;
-            } else {
-                foreign.insert(number);
             }
         }
-        Ok((own, damage))
+        Ok(found)
     }
 
     /// The first number above `known` that is free.
@@ -166,17 +198,14 @@ impl<'a, V: Value> Series<'a, V> {
         Ok(retrying(|| self.files.last_taken(known)).await? + 1)
     }
 
-    pub async fn read_move(&self, number: u64) -> Result<Option<Move<V>>, StoreError> {
+    pub(super) async fn read_move(&self, number: u64) -> Result<Option<Move<V>>, StoreError> {
         if number == 0 {
             return Ok(None);
         }
-        let path = self.files.path(number);
-        match self.read(&path, |text| Move::decode(text, number)).await {
-            Err(error) if retrying(|| self.files.is_absent(&path, &error)).await? => Ok(None),
-            found => found,
-        }
+        self.read(&self.files.path(number), |text| Move::decode(text, number)).await
     }
 
+    /// `None` only if the file is shown to be absent.
     pub async fn read<T>(
         &self,
         path: &str,
@@ -186,9 +215,18 @@ impl<'a, V: Value> Series<'a, V> {
             |bytes: &[u8]| decode(&String::from_utf8_lossy(bytes)).map_err(|it| (self.damaged)(path, it));
         match retrying(|| Box::pin(self.files.store.read_decoded(path, V::MAX_FILE_BYTES, decode))).await {
             Err(StoreError::Missing(_)) => Ok(None),
+            Err(StoreError::Denied { .. }) if !retrying(|| self.files.exists(path)).await? => Ok(None),
             found => found.map(Some),
         }
     }
+}
+
+pub struct Scan<V> {
+    /// In order.
+    pub moves: Vec<Move<V>>,
+    /// Why a move after the last of them cannot be read. A later move mends a damaged one.
+    pub damage: Option<StoreError>,
+    gaps: Vec<u64>,
 }
 
 /// A damaged or denied file must not keep an entry from being set.

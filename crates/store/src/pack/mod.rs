@@ -23,11 +23,12 @@ impl Store {
         self.read_decoded(&path, PackIndex::encoded_len(manifest), decode).await
     }
 
-    /// By the store itself, whatever a record says.
-    pub async fn has_pack(&self, version: Digest) -> Result<bool, StoreError> {
+    /// By the store itself, whatever a record says. `None` if it will not tell us.
+    pub async fn has_pack(&self, version: Digest) -> Result<Option<bool>, StoreError> {
         match self.read(&index_path(version), 0, 1).await {
             Err(error) if !error.is_permanent() => Err(error),
-            outcome => Ok(outcome.is_ok()),
+            Err(StoreError::Denied { .. }) => Ok(None),
+            outcome => Ok(Some(outcome.is_ok())),
         }
     }
 }

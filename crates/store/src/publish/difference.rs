@@ -85,7 +85,7 @@ impl Store {
         let packs = self.entries("packs").await?;
         let indexed = packs.iter().filter_map(|it| it.strip_suffix("/difference-1/index")?.parse().ok());
         let reroute = async |later: Digest| {
-            let old = retrying(|| self.differences(later)).await?;
+            let old = retrying(|| self.all_differences(later)).await?;
             let Some(at @ 1..) = old.iter().position(|it| it.version.digest == steps[0].version.digest)
             else {
                 return Ok(());

@@ -63,17 +63,20 @@ struct CopiedFile {
 
 impl Store {
     /// `progress` is told the bytes written so far, and about how many there will be. A failure leaves no file behind.
+    /// If it `is_once`, publishing the copy gives way to any version that the URL stands for by then.
     pub async fn download(
         &self,
         url: &str,
         name: &str,
         selection: &Selection,
         chunk_bytes: u32,
+        is_once: bool,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Upload, StoreError> {
         check(&[], &Selection::default(), chunk_bytes)?;
         let folder = new_folder_for(name)?;
         self.objects()?;
+        let naming = self.begin_naming(url, is_once).await?;
         let (exact, blobs) = self.sources.downloads(url, selection).await?;
         let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
         let job = Job::of(total);
@@ -109,8 +112,8 @@ impl Store {
             let begun = std::mem::take(&mut *copy.files.lock());
             self.discard(&copy.folder, begun.keys()).await;
         }
-        let (path, origins) = (copy.folder.clone(), vec![url.to_owned(), exact]);
-        Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origins })
+        let (path, origin) = (copy.folder.clone(), Some((naming, exact)));
+        Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origin })
     }
 }
 

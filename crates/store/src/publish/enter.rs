@@ -65,8 +65,18 @@ impl Store {
         // `gc` heeds those already, so a publisher that must give way does so before the version is listed.
         let earlier = lookout.around(&needed, stake_claim).await?;
         own = own.in_view_of(&earlier.iter().chain([&confirmation]).cloned().collect());
-        self.rewrite_record(&model, own).await?;
-        lookout.check(&needed).await?;
+        let may_land = AtomicBool::new(false);
+        let finish = async {
+            self.rewrite_record(&model, own, &may_land).await?;
+            lookout.check(&needed).await
+        };
+        finish.await.map_err(|error| match may_land.into_inner() {
+            true => StoreError::OutcomeUnknown {
+                doubt: format!("{model} may have been published"),
+                cause: error.to_string(),
+            },
+            false => error,
+        })?;
         self.thin_out(&model, &earlier, &confirmation).await;
         Ok(model)
     }
@@ -84,17 +94,18 @@ impl Store {
         Ok(())
     }
 
-    /// Writes `own`, with every other place and pack that the store knows of.
+    /// Writes `own`, with every other place and pack that the store knows of. Sets `may_land` once a write is not refused.
     pub(super) async fn rewrite_record(
         &self,
         model: &ModelRef,
         own: VersionRecord,
+        may_land: &AtomicBool,
     ) -> Result<(), StoreError> {
         let has_had_turn = AtomicBool::new(false);
         loop {
             let seen = retrying(|| async {
                 let notes = self.notes(model).await?;
-                self.add_to_record(model, own.clone(), &notes, &has_had_turn).await.map(|()| notes)
+                self.add_to_record(model, own.clone(), &notes, &has_had_turn, may_land).await.map(|()| notes)
             });
             let seen = seen.await?;
             if retrying(|| self.notes(model)).await?.is_subset(&seen) {
@@ -120,6 +131,7 @@ impl Store {
         mut record: VersionRecord,
         notes: &BTreeSet<String>,
         has_had_turn: &AtomicBool,
+        may_land: &AtomicBool,
     ) -> Result<(), StoreError> {
         let path = record_path(model);
         let turn = Turn::take(self, &path).await?;
@@ -129,7 +141,7 @@ impl Store {
                 if has_had_turn.load(Relaxed)
                     && old.retired_unix_seconds == record.retired_unix_seconds
                     && old.published_unix_seconds >= record.published_unix_seconds
-                    && old.is_packed() == is_packed
+                    && is_packed.is_none_or(|it| it == old.is_packed())
                     && (old.is_full() || old.lacks(model, notes).is_empty()) =>
             {
                 if old.places().all(|place| *place != record.location) {
@@ -154,14 +166,16 @@ impl Store {
             record.add_publishing(time);
         }
         record.packs = old.map(|old| old.packs).unwrap_or_default();
-        if is_packed {
-            record.packs.insert(FLOATS.to_owned());
-        } else {
-            record.packs.remove(FLOATS);
+        match is_packed {
+            Some(true) => _ = record.packs.insert(FLOATS.to_owned()),
+            Some(false) => _ = record.packs.remove(FLOATS),
+            None => {}
         }
         let forgotten = record.add(others);
 
-        turn.write(record.encode()?, || has_had_turn.store(true, Relaxed)).await?;
+        let outcome = turn.write(record.encode()?, || has_had_turn.store(true, Relaxed)).await;
+        may_land.fetch_or(!outcome.as_ref().is_err_and(StoreError::is_permanent), Relaxed);
+        outcome?;
         has_had_turn.store(true, Relaxed);
         for place in forgotten {
             tracing::warn!(

@@ -22,6 +22,7 @@ use crate::{
     backend::{Backend, listed::ListedFile, modes::Access},
     blocking, is_source,
     layout::OWN_FOLDER,
+    origins::Naming,
     retry::{Job, retrying},
     sweep::Lookout,
 };
@@ -57,10 +58,22 @@ impl Store {
         let index = self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(upload));
         let job = Job::of(original.total_bytes());
         let model = job.run(index).await?;
-        for url in &upload.origins {
-            job.run(self.note_origin(url, &model)).await?;
+        let Some((naming, exact)) = &upload.origin else { return Ok(model) };
+        job.run(self.note_origins(naming, exact, &model)).await
+    }
+
+    /// The URL that servers go by comes last, so that no failure follows its move.
+    async fn note_origins(
+        &self,
+        naming: &Naming,
+        exact: &str,
+        model: &ModelRef,
+    ) -> Result<ModelRef, StoreError> {
+        let of_exact = Naming::of_exact(exact)?;
+        if of_exact.url() != naming.url() {
+            self.note_origin(&of_exact, exact, model).await?;
         }
-        Ok(model)
+        self.note_origin(naming, exact, model).await
     }
 
     /// `original` has been vouched for, and its copy must equal it.
@@ -172,6 +185,7 @@ impl Store {
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
+        let naming = self.begin_naming(url, false).await?;
         let listing = self.sources.list(url, selection).await?;
         let (files, location) = (listing.files(), listing.location());
         if files.is_empty() {
@@ -194,10 +208,7 @@ impl Store {
         let lookout = job.run(Lookout::post(self)).await?;
         let beside = Beside { source, listed: &[], attributes: &Default::default() };
         let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
-        for url in [url, &listing.folder] {
-            job.run(self.note_origin(url, &model)).await?;
-        }
-        Ok(model)
+        job.run(self.note_origins(&naming, &listing.folder, &model)).await
     }
 
     /// Due before a long job, whose work is lost if the store then takes no write.

@@ -39,7 +39,7 @@ impl Store {
             let lens = version.write_parts(progress).await?;
             if lens.iter().any(|&len| len > 0) {
                 self.write(&index_path(model.digest), PackIndex::encode(lens.iter().copied())).await?;
-                self.rewrite_record(model, retrying(|| self.record(model)).await?).await?;
+                self.rewrite_record(model, retrying(|| self.record(model)).await?, &false.into()).await?;
             }
             let read = (0..).zip(lens).map(|(id, len)| if len > 0 { len } else { manifest.chunk(id).len });
             Ok((read.map(u64::from).sum(), manifest.total_bytes()))

@@ -27,6 +27,7 @@ use crate::{
     blocking,
     gc::Mark,
     layout::{UPLOADS, is_upload, parse_path},
+    origins::Naming,
     retry::retrying,
     sweep::doomed_upload,
 };
@@ -42,8 +43,8 @@ pub struct Upload {
     /// What the folder held. The copy is published only if it reads back the same.
     pub(super) manifest: Manifest,
     pub(super) attributes: Attributes,
-    /// The URLs of the source that it came from, if any.
-    pub(super) origins: Vec<String>,
+    /// The URL that it came from, if any, and that of its commit or digest.
+    pub(super) origin: Option<(Naming, String)>,
 }
 
 impl Store {
@@ -97,7 +98,7 @@ impl Store {
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
             self.discard(copy, files.iter().map(|file| &file.path)).await;
         }
-        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origins: Vec::new() })
+        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origin: None })
     }
 
     pub(super) async fn discard(&self, copy: &str, files: impl Iterator<Item = &String>) {
@@ -150,8 +151,8 @@ impl Store {
                 Ok(old) if old.places().any(|it| it.folder == place.folder) => {
                     self.has_mark(Mark::Freed, model, &old).await
                 }
-                Err(error) if !error.is_permanent() => Err(error),
-                _ => Ok(false),
+                Ok(_) | Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => Ok(false),
+                Err(error) => Err(error),
             }
         };
         if is_upload(&place.folder) && retrying(is_freed).await? {

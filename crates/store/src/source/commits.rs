@@ -5,14 +5,12 @@
 
 use chainload_model::ModelRef;
 
-use super::{
-    canonical::{canonical, key},
-    hub::Revision,
-};
+use super::{canonical::key, hub::Revision};
 use crate::{
     Store, StoreError,
     layout::{OWN_FOLDER, record_path},
     moves::Moves,
+    origins::Naming,
     retry::retrying,
 };
 
@@ -24,13 +22,18 @@ impl Store {
         Ok(url.parse::<Revision>()?.commit(&self.sources.web).await?.0.to_string())
     }
 
-    /// Makes `url` stand for a version that was published from [`Self::url_of_commit`].
-    pub async fn name_by_branch(&self, url: &str, commit: &str, model: &ModelRef) -> Result<(), StoreError> {
-        if canonical(url)? == commit {
-            return Ok(());
+    /// Makes a URL stand for a version that was published from [`Self::url_of_commit`]. Gives the version to go on with.
+    pub async fn name_by_branch(
+        &self,
+        naming: &Naming,
+        commit: &str,
+        model: &ModelRef,
+    ) -> Result<ModelRef, StoreError> {
+        if naming.url() == commit {
+            return Ok(model.clone());
         }
-        self.commits(model).write(key(url)?, commit.to_owned()).await?;
-        self.note_origin(url, model).await
+        self.commits(model).write(key(naming.url())?, commit.to_owned()).await?;
+        self.note_origin(naming, commit, model).await
     }
 
     /// The commit from which `model` was published under this `hf://` URL, if the store says.
@@ -40,11 +43,11 @@ impl Store {
         if let commit @ Some(_) = commit_in(url) {
             return Ok(commit);
         }
-        let notes = self.commits(model);
-        let path = notes.path(key(url)?);
+        let path = self.commits(model).path(key(url)?);
         match retrying(|| self.read_whole(&path, MAX_NOTE_BYTES)).await {
             Ok(note) => Ok(commit_in(&String::from_utf8_lossy(&note))),
-            Err(error) if notes.may_mean_absent(&error) => {
+            // The record's word is as true.
+            Err(StoreError::Missing(_) | StoreError::Denied { .. }) => {
                 Ok(retrying(|| self.record(model)).await?.places().find_map(|it| commit_in(&it.folder)))
             }
             Err(error) => Err(error),

@@ -9,7 +9,7 @@ use std::{fmt, str::FromStr, time::Duration};
 use chainload_model::{Digest, ModelRef, check_name};
 use serde::Serialize;
 
-use self::pointer::Pointer;
+use self::pointer::{Pointer, Wish};
 use crate::{
     Store, StoreError,
     layout::OWN_FOLDER,
@@ -36,41 +36,69 @@ impl Store {
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
         self.prepare_to_name(model).await?;
-        Pointer::of(&tag, self).point_to(Some(model.digest), Box::pin(self.keep_named(model))).await?;
+        Pointer::of(&tag, self).point(Wish::To(Some(model.digest)), Box::pin(self.keep_named(model))).await?;
         Ok(tag)
     }
 
     /// Points it at the version that it named before its last change, and gives that. A failed command is no change.
+    /// If that change was a move back, it stays, so that repeating this is safe.
     pub async fn tag_back(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
         self.objects()?;
         let pointer = Pointer::of(tag, self);
-        let (_, now) = pointer.read().await?;
+        let now = pointer.read().await?;
         let other = |changes: &[(Option<Digest>, u64)]| {
-            changes.iter().filter_map(|it| it.0).find(|&it| Some(it) != now)
+            changes.iter().map(|it| it.0).find(|&it| it != now.digest && (it.is_some() || now.has_gone_back))
         };
-        let earlier = other(&pointer.changes(|found| other(found).is_some(), false).await?);
-        let Some(model) = earlier.map(|it| tag.version(it)) else {
+        let earlier = other(&pointer.changes(now.number, |found| other(found).is_some(), false).await?);
+        let to = if now.has_gone_back { now.digest } else { earlier.flatten() };
+        let Some(to) = to else {
             self.resolve(tag).await?;
             return Err(StoreError::Invalid(format!(
                 "{tag} has no earlier version; see `chainload tag-history {tag}`"
             )));
         };
-        self.tag(&model, &tag.label).await.map(|_| model)
+        let model = tag.version(to);
+        self.prepare_to_name(&model).await?;
+        let wish = Wish::Back { from: now.number, to };
+        let change = pointer.point(wish, Box::pin(self.keep_named(&model))).await?;
+        let stays = now.has_gone_back && change.before.is_some_and(|it| it.value == now.digest);
+        if !change.is_made && !stays {
+            return Err(StoreError::Contended(format!(
+                "{tag} has moved meanwhile, so it was not moved back; see `chainload tag-history {tag}`"
+            )));
+        }
+        if now.has_gone_back {
+            let forward = match earlier.flatten() {
+                Some(digest) => format!("tag {} {}", tag.version(digest), tag.label),
+                None => format!("untag {tag}"),
+            };
+            tracing::warn!(
+                "{tag} has been moved back already, and stays; `chainload {forward}` goes forward"
+            );
+        }
+        Ok(model)
     }
 
     /// Gives what it pointed to, unless it was damaged.
     pub async fn untag(&self, tag: &Tag) -> Result<Option<ModelRef>, StoreError> {
         self.objects()?;
         let was = match self.resolve(tag).await {
-            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
+            Err(StoreError::Invalid(_) | StoreError::Damaged { .. } | StoreError::Contended(_)) => None,
             was => Some(was?),
         };
-        Pointer::of(tag, self).point_to(None, async { Ok(()) }).await.map(|()| was)
+        let change = Pointer::of(tag, self).point(Wish::To(None), async { Ok(()) }).await?;
+        match change.before {
+            _ if !change.is_made => Err(StoreError::UnknownTag(tag.to_string())),
+            // It may have moved since we looked.
+            Some(last) if was.is_some() => Ok(last.value.map(|it| tag.version(it))),
+            _ => Ok(was),
+        }
     }
 
     /// Its latest moves, newest first.
     pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
-        let changes = Pointer::of(tag, self).changes(|found| found.len() > most, true).await?;
+        let pointer = Pointer::of(tag, self);
+        let changes = pointer.changes(pointer.top().await?, |found| found.len() > most, true).await?;
         if changes.is_empty() {
             self.resolve(tag).await?;
         }
@@ -86,9 +114,10 @@ impl Store {
     }
 
     pub(crate) async fn last_move_of_tag(&self, tag: &Tag) -> Result<(u64, ModelRef), StoreError> {
-        match Box::pin(Pointer::of(tag, self).read()).await? {
-            (number, Some(digest)) => Ok((number, tag.version(digest))),
-            (_, None) => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
+        let now = Box::pin(Pointer::of(tag, self).read()).await?;
+        match now.digest {
+            Some(digest) => Ok((now.number, tag.version(digest))),
+            None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     moves::{
         Moves,
         format::{Value, decode, encode, hash},
-        series::Series,
+        series::{Scan, Series},
     },
     retry::retrying,
     turn::Turn,
@@ -62,28 +62,34 @@ impl<'a> OldTag<'a> {
 
     /// Changes whenever the head does. It is 0 while that says nothing, as when a web server has a page for what it lacks.
     pub async fn fingerprint(&self) -> Result<u64, StoreError> {
-        match self.sound_head().await {
-            Err(error) if self.series.files.may_mean_absent(&error) => Ok(0),
-            found => Ok(found?.map_or(0, |(head, _)| head.fingerprint())),
+        Ok(self.sound_head().await?.map_or(0, |(head, _)| head.fingerprint()))
+    }
+
+    /// Unless it is damaged, or has changed since it had this fingerprint.
+    pub async fn head_as_of(&self, fingerprint: Option<u64>) -> Result<Option<OldHead>, StoreError> {
+        let head = self.sound_head().await?.map(|it| it.0);
+        Ok(head.filter(|head| fingerprint.is_none_or(|it| it == head.fingerprint())))
+    }
+
+    /// The number of its last move that can be decoded.
+    pub async fn top(&self, head: OldHead) -> Result<u64, StoreError> {
+        let known = head.number.unwrap_or(0);
+        match self.series.scan(known, self.series.end(known).await?, false).await? {
+            Scan { damage: Some(denial @ StoreError::Denied { .. }), .. } => Err(denial),
+            Scan { moves, .. } => Ok(moves.last().map_or(known, |it| it.number)),
         }
     }
 
     /// Due before each move. Gives the fingerprint of a head from which no earlier release gets a version.
     pub async fn close(&self) -> Result<u64, StoreError> {
-        let files = &self.series.files;
         let attempt = || async {
-            match self.sound_head().await {
-                // A writer's mistake would last. A head that is denied is not absent if the store lists it.
-                Err(error) if files.may_mean_absent(&error) => {
-                    if files.exists(&files.head).await.unwrap_or(false) { Err(error) } else { Ok(Some(0)) }
-                }
-                Err(error) => Err(error),
-                Ok(None) => Ok(Some(0)),
-                Ok(Some((head, _))) if head.note.is_some() => Ok(Some(head.fingerprint())),
-                Ok(Some(_)) => retrying(|| self.add_note()).await.map(|()| None),
+            match self.sound_head().await? {
+                None => Ok(Some(0)),
+                Some((head, _)) if head.note.is_some() => Ok(Some(head.fingerprint())),
+                Some(_) => retrying(|| self.add_note()).await.map(|()| None),
             }
         };
-        files.contend(attempt).await
+        self.series.files.contend(attempt).await
     }
 
     /// By an append or a conditional write. A plain one could land on a rollback, and erase it.
@@ -127,7 +133,8 @@ impl<'a> OldTag<'a> {
     pub async fn digest(&self) -> Result<Option<Digest>, StoreError> {
         let Some(head) = self.head().await? else { return Ok(None) };
         let Some(known) = head.number else { return Ok(head.digest) };
-        Ok(self.series.last_above(known).await?.map_or(head.digest, |it| it.value))
+        let last = self.series.above(known, None).await?;
+        last.trouble.map_or(Ok(last.step.map_or(head.digest, |it| it.value)), Err)
     }
 
     /// Due before our first move.
@@ -142,13 +149,9 @@ impl<'a> OldTag<'a> {
 
     /// Due after each move. A reader of the old moves then fails even if a backup or a late request reopens the head.
     pub async fn stop_older_readers(&self) -> Result<(), StoreError> {
-        let known = match self.head().await {
-            Ok(Some(OldHead { number: Some(known), .. })) => known,
-            Err(error) if !error.is_permanent() => return Err(error),
-            _ => return Ok(()),
-        };
+        let Some((OldHead { number: Some(known), .. }, _)) = self.sound_head().await? else { return Ok(()) };
         let (series, files) = (&self.series, &self.series.files);
-        if series.readable_between(known, series.end(known).await?).await?.1.is_some() {
+        if series.scan(known, series.end(known).await?, false).await?.damage.is_some() {
             return Ok(());
         }
         files.write(files.contend(|| files.take_number(known)).await?, NOTICE.into()).await

@@ -8,8 +8,9 @@ use super::{Tag, old::OldTag};
 use crate::{
     Store, StoreError,
     moves::{
+        change::Change,
         format::{Move, Value},
-        series::{Series, unless_unreadable},
+        series::{Last, Series, unless_unreadable},
     },
     retry::retrying,
 };
@@ -20,14 +21,37 @@ pub struct Pointer<'a> {
     old: OldTag<'a>,
 }
 
+/// What a reader finds.
+#[derive(Clone, Copy)]
+pub struct Position {
+    /// Of the last move, or 0 for an old tag.
+    pub number: u64,
+    pub digest: Option<Digest>,
+    pub has_gone_back: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Wish {
+    /// `None` removes the tag.
+    To(Option<Digest>),
+    /// Only if the last move still has the number `from`.
+    Back { from: u64, to: Digest },
+}
+
 #[derive(Clone, Copy)]
 struct Setting {
-    /// `None` removes the tag.
     digest: Option<Digest>,
     /// The old tag's fingerprint. Once that changes, two writers disagree, and nothing says which was the later.
     replaces: u64,
-    /// The number of the move that this takes back, since its command failed.
-    undoes: Option<u64>,
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    Plain,
+    Back,
+    /// The moves from this number on were those of a command that failed.
+    Undoes(u64),
 }
 
 impl<'a> Pointer<'a> {
@@ -35,19 +59,17 @@ impl<'a> Pointer<'a> {
         Self { tag, series: tag.series(store, tag.moves_path()), old: OldTag::of(tag, store) }
     }
 
-    /// With the number of its last move, which is 0 for an old tag.
-    pub async fn read(&self) -> Result<(u64, Option<Digest>), StoreError> {
-        let last = async || Ok::<_, StoreError>(self.last().await?.1);
-        let (number, Setting { digest, replaces, .. }) = match last().await? {
-            Some(setting) => setting,
+    pub async fn read(&self) -> Result<Position, StoreError> {
+        let Move { number, value: Setting { digest, replaces, cause }, .. } = match self.last().await? {
+            Some(step) => step,
             None => match self.old.digest().await {
                 // The first move may have been made meanwhile, and have stopped the old tag's readers.
-                Err(error @ StoreError::Invalid(_)) => last().await?.ok_or(error)?,
-                old => return Ok((0, old?)),
+                Err(error @ StoreError::Invalid(_)) => self.last().await?.ok_or(error)?,
+                old => return Ok(Position { number: 0, digest: old?, has_gone_back: false }),
             },
         };
         if self.old.fingerprint().await? == replaces {
-            return Ok((number, digest));
+            return Ok(Position { number, digest, has_gone_back: cause == Cause::Back });
         }
         Err(StoreError::Invalid(format!(
             "the tag {} is in doubt: `chainload tag` last set it to {}, but {} has since been changed by hand or by \
@@ -58,149 +80,143 @@ impl<'a> Pointer<'a> {
         )))
     }
 
-    /// What it has pointed to and since when, newest first, until that `is_enough`. A move to where it was already is none.
+    /// The number of its last move, even if the tag is in doubt.
+    pub async fn top(&self) -> Result<u64, StoreError> {
+        match self.last().await? {
+            Some(step) => Ok(step.number),
+            None => Ok(self.read().await?.number),
+        }
+    }
+
+    /// What it had pointed to by move `top`, and since when, newest first, until that `is_enough`. A move to where it was
+    /// already is none. Changes that are only `to_show` include those of failed commands, and pass over damage.
     pub async fn changes(
         &self,
+        top: u64,
         is_enough: impl Fn(&[(Option<Digest>, u64)]) -> bool,
-        with_failed: bool,
+        to_show: bool,
     ) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
-        let ((known, last), mut changes, mut first_replaced) = (self.last().await?, Vec::new(), None);
-        if last.is_none() {
-            self.old.digest().await?;
-        }
+        let (mut changes, mut first_replaced, mut undone) = (Vec::new(), None, u64::MAX);
         let mut note = |digest, time| {
             changes.pop_if(|(later, _)| *later == digest);
             changes.push((digest, time));
             if is_enough(&changes) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        let mut undone = None;
-        let walk = self.series.walk_back(known, |Move { number, value: it, .. }, time| {
+        let on_damage = |error| match error {
+            StoreError::Invalid(_) | StoreError::Damaged { .. } if to_show => {
+                tracing::warn!("leaving out a move of {}, which is damaged", self.tag);
+                Ok(())
+            }
+            _ => Err(error),
+        };
+        let walk = self.series.walk_back(top, on_damage, |Move { number, value: it, .. }, time| {
             first_replaced = Some(it.replaces);
-            if std::mem::replace(&mut undone, it.undoes) == Some(number) && !with_failed {
+            if number >= undone && !to_show {
                 return ControlFlow::Continue(());
+            }
+            if let Cause::Undoes(first) = it.cause {
+                undone = first;
             }
             note(it.digest, time)
         });
-        let has_room = walk.await?.is_continue();
-        let fingerprint = self.old.fingerprint().await?;
-        if has_room
-            && first_replaced.is_none_or(|it| it == fingerprint)
-            && let Some(head) = unless_unreadable(self.old.head().await)?
+        if walk.await?.is_continue()
+            && let Some(head) = self.old.head_as_of(first_replaced).await?
         {
             if head.number.is_none() {
                 _ = note(head.digest, self.old.time_of(head).await?);
             }
-            _ = self.old.series.walk_back(head.number.unwrap_or(0), |it, time| note(it.value, time)).await?;
+            let top = self.old.top(head).await?;
+            _ = self.old.series.walk_back(top, on_damage, |it, time| note(it.value, time)).await?;
         }
         Ok(changes)
     }
 
-    /// Moves the tag, and then asks `confirm`. After any failure the tag is where it was, or else the error says so.
-    pub async fn point_to(
+    /// Moves the tag, and then asks `confirm` whether its version is still there. After any failure the tag is where it
+    /// was, or else the error says so. Gives what the last move had named, if this has made another.
+    pub async fn point(
         mut self,
-        digest: Option<Digest>,
+        wish: Wish,
         confirm: impl Future<Output = Result<(), StoreError>>,
-    ) -> Result<(), StoreError> {
-        let known = unless_unreadable(self.series.start().await)?.unwrap_or(0);
-        if known == 0 {
+    ) -> Result<Change<Option<Digest>>, StoreError> {
+        if unless_unreadable(self.series.start().await)?.is_none() {
             self.old.stop_older_gc().await?;
             self.series.files.forerunner = self.tag.path();
         }
-        let files = &self.series.files;
-        let replaces = Box::pin(self.old.close()).await?;
-        // A rival may soon make the old tag unreadable.
-        let old = unless_unreadable(self.old_setting(known, replaces).await)?;
-        let number = files.contend(|| files.take_number(known)).await?;
-        let setting = Setting { digest, replaces, undoes: None };
-        let step = Move::after(self.last_below(known, number).await?.as_ref(), number, setting);
-        let moved = async {
-            files.write(number, step.encode()).await?;
-            if !retrying(|| files.is_taken(number + 1)).await? {
-                self.series.set_start(number).await?;
-            }
-            confirm.await?;
-            self.old.stop_older_readers().await
+        let (subject, replaces) = (self.tag.to_string(), Box::pin(self.old.close()).await?);
+        let setting = match wish {
+            Wish::To(digest) => Setting { digest, replaces, cause: Cause::Plain },
+            Wish::Back { to, .. } => Setting { digest: Some(to), replaces, cause: Cause::Back },
         };
-        let Err(failure) = moved.await else { return Ok(()) };
-        if let Err(error) = Box::pin(self.take_back(known, number, old)).await {
-            let cause = format!("{failure}; and then {error}");
-            return Err(StoreError::OutcomeUnknown { tag: self.tag.to_string(), cause });
-        }
-        Err(failure)
-    }
-
-    /// Follows move `number` with what came before it, unless another has followed it already.
-    async fn take_back(&self, known: u64, number: u64, old: Option<Setting>) -> Result<(), StoreError> {
-        let files = &self.series.files;
-        let before = match self.series.between(known, number).await?.pop() {
-            None => self.series.read_move(known).await?,
-            last => last,
+        let is_there = |last: &Last<Setting>| {
+            let is_same =
+                |it: &Move<Setting>| (it.value.digest, it.value.replaces) == (setting.digest, replaces);
+            last.trouble.is_none() && last.step.as_ref().is_some_and(is_same)
         };
-        let before = before.map(|it| it.value).or(old);
-        let before = before.ok_or_else(|| StoreError::Invalid("what it was before cannot be read".into()))?;
-        let next = files.contend(|| files.take_number(number)).await?;
-        if !self.series.scan(number, next, false).await?.0.is_empty() {
-            return Ok(());
-        }
-        let last = self.last_below(known, next).await?;
-        files
-            .write(
-                next,
-                Move::after(last.as_ref(), next, Setting { undoes: Some(number), ..before }).encode(),
-            )
-            .await
-    }
-
-    /// The move that would leave the old tag in force, if it may still be.
-    async fn old_setting(&self, known: u64, replaces: u64) -> Result<Option<Setting>, StoreError> {
-        if known > 0 {
-            return Ok(None);
-        }
-        match self.old.digest().await {
-            Err(error) if replaces == 0 && self.series.files.may_mean_absent(&error) => {
-                Ok(Some(Setting { digest: None, replaces, undoes: None }))
+        let decide = |last: &Last<Setting>| match wish {
+            Wish::Back { from, .. } if last.number() != from || last.trouble.is_some() => None,
+            _ => Some(setting).filter(|_| !is_there(last)),
+        };
+        let Change { is_made, before } = self.series.change(&subject, decide).await?;
+        match confirm.await {
+            // We were held up for a whole grace period, and `gc` has freed it.
+            Err(gone @ (StoreError::UnknownVersion(_) | StoreError::Incomplete(_))) if is_made => {
+                let undo = async {
+                    let earlier = match before {
+                        Some(Move { number, value, .. }) => {
+                            Setting { cause: Cause::Undoes(number + 1), ..value }
+                        }
+                        None => {
+                            Setting { digest: self.old.digest().await?, replaces, cause: Cause::Undoes(1) }
+                        }
+                    };
+                    self.series.change(&subject, |last| is_there(last).then_some(earlier)).await
+                };
+                return Err(Box::pin(undo).await.map_or_else(|it| it.unknown_if(true, &subject), |_| gone));
             }
-            digest => Ok(Some(Setting { digest: digest?, replaces, undoes: None })),
+            outcome => outcome.map_err(|it| it.unknown_if(is_made, &subject))?,
         }
+        self.old.stop_older_readers().await.map_err(|it| it.unknown_if(is_made, &subject))?;
+        Ok(Change { is_made, before: before.map(|it| it.map(|it| it.digest)) })
     }
 
-    /// The head's number, and the last move. A head that says nothing only makes the search longer, but shows that there was one.
-    async fn last(&self) -> Result<(u64, Option<(u64, Setting)>), StoreError> {
+    /// A head that says nothing only makes the search longer, but shows that there was a move.
+    async fn last(&self) -> Result<Option<Move<Setting>>, StoreError> {
         let files = &self.series.files;
-        let (known, damage) = match self.series.start().await {
+        let (head, damage) = match self.series.start().await {
             Err(damage @ (StoreError::Invalid(_) | StoreError::Damaged { .. })) => (0, Some(damage)),
-            Err(error) if files.may_mean_absent(&error) => (0, None),
-            known => (known?.unwrap_or(0), None),
+            head => (head?.unwrap_or(0), None),
         };
-        match (self.series.last_from(known).await, damage) {
+        match (self.series.current(head).await, damage) {
             // That is no proof that the tag is absent.
             (Err(StoreError::Missing(path)), _) => Err(self.tag.damaged(format!("{path} is missing"))),
             (Ok(None), Some(damage)) if retrying(|| files.exists(&files.head)).await? => Err(damage),
-            (last, _) => Ok((known, last?)),
-        }
-    }
-
-    async fn last_below(&self, known: u64, number: u64) -> Result<Option<Move<Setting>>, StoreError> {
-        match self.series.readable_between(known, number).await?.0.pop() {
-            None => unless_unreadable(self.series.read_move(known).await),
-            last => Ok(last),
+            (last, _) => last,
         }
     }
 }
 
+/// No move has the number 0, so to 0.4.0 a move back is a plain one.
 impl Value for Setting {
     const MAX_FILE_BYTES: usize = 4096;
 
     fn encode(&self) -> String {
-        let undoes = self.undoes.map(|it| format!(" {it}")).unwrap_or_default();
-        format!("{} {:016x}{undoes}.", self.digest.encode(), self.replaces)
+        let cause = match self.cause {
+            Cause::Plain => String::new(),
+            Cause::Back => " 0".into(),
+            Cause::Undoes(first) => format!(" {first}"),
+        };
+        format!("{} {:016x}{cause}.", self.digest.encode(), self.replaces)
     }
 
     fn decode(text: &str) -> Result<Self, String> {
         let words = Vec::from_iter(text.strip_suffix('.').unwrap_or_default().split(' '));
-        let [digest, replaces, undoes @ ..] = &words[..] else { return Err("a move is cut short".into()) };
+        let [digest, replaces, cause @ ..] = &words[..] else { return Err("a move is cut short".into()) };
         let number = |word: &str, radix| u64::from_str_radix(word, radix).map_err(|it| it.to_string());
-        let undoes = undoes.first().map(|it| number(it, 10)).transpose()?;
-        Ok(Self { digest: Value::decode(digest)?, replaces: number(replaces, 16)?, undoes })
+        let cause = match cause.first().map(|it| number(it, 10)).transpose()? {
+            None => Cause::Plain,
+            Some(0) => Cause::Back,
+            Some(first) => Cause::Undoes(first),
+        };
+        Ok(Self { digest: Value::decode(digest)?, replaces: number(replaces, 16)?, cause })
     }
 }

@@ -54,8 +54,9 @@ async fn a_tag_that_two_move_at_once_always_names_one_of_their_versions() {
     assert_eq!(Vec::from_iter(tags), ["prod"]);
     let names = fs::read_dir(root.path().join(".chainload/tags")).unwrap();
     let names = Vec::from_iter(names.map(|it| it.unwrap().file_name().into_string().unwrap()));
-    let is_move = |name: &&String| name.rsplit('@').next().unwrap().parse::<u64>().is_ok();
-    assert_eq!(names.iter().filter(is_move).count(), 1 + 20, "each move has a number of its own");
+    let history = store.history(&tag, 99).await.unwrap();
+    assert!((2..=1 + 20).contains(&history.len()), "no command moves it twice");
+    assert_eq!(history[0].model, store.resolve(&tag).await.ok());
     assert!(!names.iter().any(|name| name.contains('#')), "a draft is left");
 }
 

@@ -28,7 +28,10 @@ impl Remote {
         let prefix = if folder.as_ref().is_empty() { start.to_owned() } else { format!("{folder}/{start}") };
         let page =
             bucket.list_paginated(Some(&prefix), PaginatedListOptions { page_token, ..Default::default() });
-        let page = page.await.map_err(|error| StoreError::from_objects(start, error))?;
+        let page = page.await.map_err(|error| match StoreError::is_unsupported(&error) {
+            true => StoreError::Invalid(format!("{} gives no listings: {error}", self.name)),
+            false => StoreError::from_objects(start, error),
+        })?;
         let rests = page.result.objects.iter().filter_map(|it| it.location.as_ref().strip_prefix(&prefix));
         Ok((rests.map(str::to_owned).collect(), page.page_token.filter(|it| !it.is_empty())))
     }

@@ -5,6 +5,7 @@ mod faults;
 mod gateway;
 mod needs;
 mod tag_faults;
+mod tag_orders;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -36,15 +36,16 @@ async fn play(
     };
     let (before, mut numbers) = (now().await, 0..);
     gateway.plan(mishap.fault(), move |_, _| numbers.next() == Some(at));
-    let mut work = Box::pin(async {
-        match to {
-            Some(step) => gateway.store.tag(&models[step], "prod").await.is_ok(),
-            None => gateway.store.untag(tag).await.is_ok(),
-        }
-    });
+    let command = async || match to {
+        Some(step) => gateway.store.tag(&models[step], "prod").await.map(drop),
+        None => gateway.store.untag(tag).await.map(drop),
+    };
+    let mut work = Box::pin(command());
     let (outcome, mut expected) = (gateway.until_held(&mut work).await, now().await);
-    match outcome {
-        Some(is_confirmed) => assert_eq!(expected, if is_confirmed { to } else { before }, "{case:?}"),
+    match &outcome {
+        // With one fault, that is left only for what follows a move.
+        Some(Ok(()) | Err(StoreError::OutcomeUnknown { .. })) => assert_eq!(expected, to, "{case:?}"),
+        Some(Err(_)) => assert_eq!(expected, before, "{case:?}"),
         None => assert!([before, to].contains(&expected), "{case:?}"),
     }
     let has_shown = expected == to;
@@ -58,7 +59,7 @@ async fn play(
     }
     let goes_on = outcome.is_none() && mishap == Mishap::Pause;
     if goes_on {
-        assert!(work.await, "{case:?}");
+        assert!(work.await.is_ok(), "{case:?}");
         expected = if has_rival { expected } else { to };
     }
     // A move that nobody had seen yet may count as the later one.

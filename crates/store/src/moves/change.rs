@@ -1,0 +1,123 @@
+//! Making a move. All of an entry's moves fall in one order, and each is decided in view of the one before it.
+//!
+//! A writer takes a number, and reads the moves below it. A rival that has taken a lower one may have yet to write. So the
+//! writer *fences* each such gap, and then reads it once more. A move that lands too late for that read is one that no
+//! reader accepts, since readers look for its fence after they have read it.
+//!
+//! A move *stands* once the next number has been seen free after it landed: every later writer will follow it. Until then
+//! its writer goes on, and makes it again only if the moves that stand have left it out. So nothing is ever taken back.
+
+use parking_lot::Mutex;
+
+use super::{
+    format::{Move, MoveId, Value},
+    series::{Last, Series, unless_unreadable},
+};
+use crate::{StoreError, retry::retrying};
+
+pub struct Change<V> {
+    pub is_made: bool,
+    /// The move in view of which it was decided.
+    pub before: Option<Move<V>>,
+}
+
+/// The moves of one command that have landed, or may yet, each with the one that it followed. At most one comes to stand.
+type Sent<V> = Mutex<Vec<(MoveId, Option<Move<V>>)>>;
+
+impl<V: Value> Series<'_, V> {
+    /// Sets what `decide` gives. If that is `None`, it only makes sure that no earlier command's request will change the
+    /// entry. Any error but [`StoreError::OutcomeUnknown`], which names `subject`, leaves the entry as it was.
+    pub async fn change(
+        &self,
+        subject: &str,
+        decide: impl Fn(&Last<V>) -> Option<V>,
+    ) -> Result<Change<V>, StoreError> {
+        let sent = Sent::default();
+        let outcome = self.files.contend(|| Box::pin(self.try_change(&decide, &sent))).await;
+        outcome.map_err(|error| error.unknown_if(!sent.lock().is_empty(), subject))
+    }
+
+    /// `None` if a rival was in the way.
+    async fn try_change(
+        &self,
+        decide: &impl Fn(&Last<V>) -> Option<V>,
+        sent: &Sent<V>,
+    ) -> Result<Option<Change<V>>, StoreError> {
+        let (files, head) = (&self.files, unless_unreadable(self.start().await)?.unwrap_or(0));
+        let mut last = self.last(head, None).await?;
+        if let (None, change) = self.judge(&mut last, decide, sent).await?
+            && !files.store.may_be_stale()
+            && self.stands(last.number()).await?
+        {
+            // Its writer may have died before it could sync, or have had a umask that shuts readers out.
+            if let Some(step) = last.step {
+                files.write(step.number, step.encode()).await?;
+                self.lead_readers(head, step.number).await?;
+            }
+            return Ok(Some(change));
+        }
+
+        let Some(number) = files.take_number(last.known).await? else { return Ok(None) };
+        last = self.last(last.known, Some(number)).await?;
+        if !last.gaps.is_empty() {
+            for &gap in &last.gaps {
+                files.fence(gap).await?;
+            }
+            last = self.last(last.known, Some(number)).await?;
+        }
+        let (value, change) = self.judge(&mut last, decide, sent).await?;
+        let is_new = value.is_some();
+        // To repeat the last move changes nothing, and overrules the gaps.
+        let Some(value) = value.or(last.step.as_ref().map(|it| it.value.clone())) else {
+            return Ok(Some(change));
+        };
+        let step = Move::after(last.step.as_ref().filter(|_| last.trouble.is_none()), number, value);
+        let (outcome, may_land) = files.send(number, step.encode()).await;
+        if is_new && may_land {
+            sent.lock().push((step.id(), last.step));
+        }
+        outcome?;
+        if !self.stands(number).await? {
+            return Ok(None);
+        }
+        self.lead_readers(head, number).await.map(|()| Some(change))
+    }
+
+    /// What to write after `last`, and what will have happened once that stands.
+    async fn judge(
+        &self,
+        last: &mut Last<V>,
+        decide: &impl Fn(&Last<V>) -> Option<V>,
+        sent: &Sent<V>,
+    ) -> Result<(Option<V>, Change<V>), StoreError> {
+        let sent = sent.lock().clone();
+        let mut earlier = last.step.clone().filter(|_| last.trouble.is_none());
+        while let (Some(step), Some((first, _))) = (earlier, sent.first()) {
+            if let Some((_, before)) = sent.iter().find(|it| it.0 == step.id()) {
+                return Ok((None, Change { is_made: true, before: before.clone() }));
+            }
+            let Some(named) = step.follows.filter(|it| it.number >= first.number) else { break };
+            earlier = self.read_move(named.number).await?;
+        }
+        let value = decide(last);
+        match last.trouble.take_if(|_| value.is_none()) {
+            Some(trouble) => Err(trouble),
+            None => Ok((value.clone(), Change { is_made: value.is_some(), before: last.step.clone() })),
+        }
+    }
+
+    /// Readers go up from an earlier `head` by themselves, unless there is none, or our view of it is stale.
+    async fn lead_readers(&self, head: u64, number: u64) -> Result<(), StoreError> {
+        match self.set_start(number).await {
+            Err(error) if head > 0 && !self.files.store.may_be_stale() => {
+                tracing::warn!("lookups will take longer until the next move: {error}");
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn stands(&self, number: u64) -> Result<bool, StoreError> {
+        Ok(!retrying(|| self.files.is_taken(number + 1)).await?)
+    }
+}
