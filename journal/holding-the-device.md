@@ -85,6 +85,8 @@ they cannot use. So calls still wait if our own processes are killed too, and th
 
 ## An outsider under another user's `run`
 
+Outsiders [no longer enter](who-may-enter-a-gate.md), so what follows now holds only for a descendant that has gained privileges.
+
 A `run` that is not root cannot kill another user's process, such as the container of `run --early -- docker run`. Its keeper killed its own readers and let go, and the outsider's calls then failed until an agent had killed it:
 11,485 times in 20 s, in a reproduction with no agent.
 

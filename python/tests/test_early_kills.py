@@ -105,7 +105,15 @@ def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
         is_doomed = (victim, fatal_step) == ("run", "wait") and not killed.is_set()
         if engine.poll() == -signal.SIGKILL and victim == "run":
             engine = start()
-        if proxy.pids.get("wait") == engine.pid and not is_doomed:
+        leases = list(folder.parents[2].glob("*.*/lease"))
+        if not leases:
+            return False
+        # The gate takes whoever has this open for a reader. With no lock on it, it keeps nothing.
+        with leases[0].open():
+            return look(name, is_leased=proxy.pids.get("wait") == engine.pid and not is_doomed)
+
+    def look(name, is_leased):
+        if is_leased:
             check(folder, truth, seen)
             return name in seen
         # With no lease the gate may end at any time. What opens must still be right.

@@ -271,29 +271,26 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
     assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
 
 
-def test_a_watcher_that_has_a_dead_gates_folder_open_does_not_stop_itself(tmp_path: Path) -> None:
-    (folder := tmp_path / "gates" / os.urandom(16).hex()).mkdir(parents=True)
-    call = f"end_all_inside({folder.name!r}, {{os.makedev(4095, 0)}})"
-    code = f"import os; from chainload._early.device import end_all_inside; os.chdir({str(folder)!r}); {call}"
-    subprocess.run([sys.executable, "-c", code], check=True, timeout=60)
-
-
 OUTSIDERS = {
-    "a shell": ["sh", "-c", 'cd "$0"; echo; while ls >/dev/null; do :; done; echo absent'],
+    "a shell": ["sh", "-c", 'cd "$0" && echo entered || echo refused'],
     "a container": [
-        *["unshare", "--mount", "sh", "-c"],
-        'mount --bind "$0" /mnt; echo; while ls /mnt >/dev/null; do :; done; echo absent',
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        'mount --bind "$0" /mnt && echo entered || echo refused',
     ],
 }
 
 
 @pytest.mark.parametrize("kind", OUTSIDERS)
-def test_it_and_any_outsider_are_ended_before_a_call_fails(cluster, start, kind):
+def test_it_is_ended_before_a_call_fails_and_an_outsider_is_neither_let_in_nor_ended(cluster, start, kind):
     reader = start("print(model.path)\nwhile os.listdir(model.path): pass")
     path = reader.stdout.readline().strip()
     outsider = subprocess.Popen([*OUTSIDERS[kind], path], stdout=subprocess.PIPE, text=True)
     cluster.agents[0].children.append(outsider)
-    assert outsider.stdout.readline() == "\n"
+    with pytest.raises(subprocess.TimeoutExpired):
+        outsider.wait(1)
     processes = gate_processes(cluster)
     cluster.agents[0].kill()
     for blow in signal.SIGSTOP, signal.SIGKILL:
@@ -302,7 +299,7 @@ def test_it_and_any_outsider_are_ended_before_a_call_fails(cluster, start, kind)
                 os.kill(pid, blow)
     said = reader.stdout.read()
     assert "is gone" in said and "Error" not in said and reader.wait() == -signal.SIGKILL
-    assert (outsider.stdout.read(), outsider.wait()) == ("", -signal.SIGKILL)
+    assert (outsider.stdout.read(), outsider.wait()) == ("refused\n", 0)
 
 
 @pytest.mark.parametrize("launcher", [[], [*FILTERED, "allow", *STRANGER]])

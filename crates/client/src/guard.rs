@@ -68,7 +68,7 @@ pub(crate) fn start(check: Check, lease: Arc<File>, load: &LastLook) -> io::Resu
         while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
             // A death is judged before any call may fail for it.
             let dead = device.take_if(|_| check.gate.as_ref().is_some_and(|it| it.has_died()));
-            check.gate.iter().filter(|_| dead.is_some()).for_each(|it| it.end_others_inside());
+            check.gate.iter().filter(|_| dead.is_some()).for_each(|it| it.end_descendants_inside());
             end_unless_sound(&check, &lease);
             drop(dead);
             stuck_checks = if is_gated() && has_a_waiter() { stuck_checks + 1 } else { 0 };

@@ -21,7 +21,7 @@ pub use agent::{Gate, Gated, Hold, Repair, Subject, TendedGate};
 pub use bind::Bind;
 pub use chainload_paths::ending::Stopped;
 pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};
-pub use mount::{NAME, end_all_inside, serve_if_started_as_a_gate};
+pub use mount::{NAME, serve_if_started_as_a_gate};
 pub use mount_table::{Mount, Mounts};
 pub use order::{ALIVE, MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

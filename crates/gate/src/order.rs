@@ -46,7 +46,7 @@ pub(crate) enum Order {
     },
     /// Unmount the gate of a copy that has gone.
     Clear(Place),
-    /// Kill whoever is inside a dead gate.
+    /// Kill the readers that are inside a dead gate.
     EndStranded {
         place: Place,
         unmounts: bool,

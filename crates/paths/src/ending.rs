@@ -2,6 +2,8 @@
 //!
 //! In `ls | wc -l`, a `wc` that outlives `ls` by a moment prints 0. So nobody is killed until all have been stopped, and
 //! a listing that began after that has found no more.
+//!
+//! Each process is judged, and then signalled, through one handle. So no signal reaches one that has taken its number.
 
 use std::{
     cmp::Reverse,
@@ -13,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Signal, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 /// Stopping takes milliseconds, unless a `vfork` waits for its stopped child, or an outsider keeps adding processes.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -31,7 +33,7 @@ struct Process {
 }
 
 impl Stopped {
-    /// Stops each other process whose folder in `/proc` passes the test.
+    /// Stops each other process whose folder in `/proc` passes the test, which must prove that it is ours to end.
     pub fn add_all(&mut self, must_end: impl Fn(&Path) -> bool) -> io::Result<()> {
         let began = Instant::now();
         loop {
@@ -82,7 +84,7 @@ impl Stopped {
             if !must_end(&process.path()) {
                 continue;
             }
-            process.born = stat_field(&process.path(), 22).and_then(|it| it.parse().ok()).unwrap_or(0);
+            process.born = Member::at(process.path()).map_or(0, |it| it.born);
             let is_new = self.0.iter().all(|it| (it.pid, it.born) != (pid, process.born));
             if is_new && pidfd_send_signal(&process.folder, Signal::STOP).is_ok() {
                 // Otherwise `/proc` is another namespace's, and its numbers mean nothing in our calls.
@@ -116,11 +118,13 @@ impl Process {
     }
 
     /// One thread takes a process's signal and stops the others, but not while it waits in a gate.
-    #[expect(unsafe_code, reason = "no library that we use wraps `tgkill`")]
+    /// Before Linux 6.9 a thread has no handle, so there the others may run until they are killed.
     fn stop_each_thread(&self) {
-        for thread in self.threads().filter_map(|it| number_of(&it)) {
-            // SAFETY: the call takes only numbers.
-            unsafe { libc::syscall(libc::SYS_tgkill, self.pid, thread, libc::SIGSTOP) };
+        let of_a_thread = PidfdFlags::from_bits_retain(libc::PIDFD_THREAD);
+        for thread in self.threads() {
+            let handle = number_of(&thread).and_then(|it| pidfd_open(Pid::from_raw(it)?, of_a_thread).ok());
+            // It is still in this process's folder, so the handle is not a later thread's.
+            handle.filter(|_| thread.exists()).inspect(|it| _ = pidfd_send_signal(it, Signal::STOP));
         }
     }
 
@@ -138,16 +142,40 @@ impl Process {
     }
 }
 
-/// The folder in `/proc` of a process, and those of its ancestors.
-pub fn lineage(process: &Path) -> impl Iterator<Item = PathBuf> {
-    let parent = |it: &PathBuf| stat_field(it, 4).map(|pid| Path::new("/proc").join(pid));
-    std::iter::successors(Some(process.to_owned()), parent)
+/// A process in a line of ancestors. Its `pid` and `born` together name it for good.
+pub struct Member {
+    pub folder: PathBuf,
+    pub pid: u32,
+    pub born: u64,
+    parent: u32,
+}
+
+impl Member {
+    fn at(folder: PathBuf) -> Option<Self> {
+        let text = String::from_utf8_lossy(&fs::read(folder.join("stat")).ok()?).into_owned();
+        let (parent, born) = (field_of(&text, 4)?.parse().ok()?, field_of(&text, 22)?.parse().ok()?);
+        Some(Self { folder, pid: text.split(' ').next()?.parse().ok()?, born, parent })
+    }
+}
+
+/// The process with this folder in `/proc`, and its ancestors. One that has taken a dead ancestor's number is none.
+pub fn lineage(process: &Path) -> impl Iterator<Item = Member> {
+    let parent = |child: &Member| {
+        Member::at(Path::new("/proc").join(child.parent.to_string())).filter(|it| it.born <= child.born)
+    };
+    std::iter::successors(Member::at(process.to_owned()), parent)
+}
+
+/// Whether this process has started the one with this folder in `/proc`, or an ancestor of that.
+pub fn is_our_descendant(process: &Path) -> bool {
+    let us = lineage(Path::new("/proc/self")).next().map(|it| it.pid);
+    lineage(process).any(|it| Some(it.parent) == us)
 }
 
 /// Whether our nearest ancestor outside our process group is seen to be outside our session too.
 pub fn is_our_group_orphaned() -> bool {
-    let mut places =
-        lineage(Path::new("/proc/self")).map_while(|it| stat_field(&it, 5).zip(stat_field(&it, 6)));
+    let mut places = lineage(Path::new("/proc/self"))
+        .map_while(|it| stat_field(&it.folder, 5).zip(stat_field(&it.folder, 6)));
     let Some((group, session)) = places.next() else { return false };
     places.find(|it| it.0 != group).is_some_and(|it| it.1 != session)
 }
@@ -166,8 +194,11 @@ fn number_of(folder: &Path) -> Option<i32> {
     folder.file_name()?.to_str()?.parse().ok()
 }
 
-/// By its number in proc(5). The second is a name, which may hold anything.
 fn stat_field(folder: &Path, number: usize) -> Option<String> {
-    let text = fs::read(folder.join("stat")).ok()?;
-    String::from_utf8_lossy(&text).rsplit_once(") ")?.1.split(' ').nth(number - 3).map(str::to_owned)
+    field_of(&String::from_utf8_lossy(&fs::read(folder.join("stat")).ok()?), number).map(str::to_owned)
+}
+
+/// By its number in proc(5). The second is a name, which may hold anything.
+fn field_of(stat: &str, number: usize) -> Option<&str> {
+    stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
 }

@@ -1,12 +1,9 @@
 //! The names by which a gate and its readers understand each other. `docs/reference/socket-protocol.md` tells them for
-//! other languages. Both also ask here who is inside a gate.
+//! other languages.
 
 use std::{
     fs,
-    os::{
-        fd::{AsRawFd, OwnedFd},
-        unix::fs::MetadataExt,
-    },
+    os::fd::{AsRawFd, OwnedFd},
     path::Path,
 };
 
@@ -34,7 +31,7 @@ pub const HOLD_ATTRIBUTE: &str = "user.chainload.hold.";
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
 pub const UNUSED: u32 = 0o010;
-/// In the same mode, once the gate has died, and the agent has stopped every process inside it.
+/// In the same mode, once the gate has died, and the agent has stopped every reader inside it.
 pub const VACATED: u32 = 0o1000;
 
 /// A major and a minor number.
@@ -57,44 +54,17 @@ pub fn thread_name(thread: &Path) -> Option<String> {
     Some(format!("{}.{}", ids.rsplit('\t').next()?, mounts.split(' ').next()?))
 }
 
-/// Tells whether the process with a folder in `/proc` must end when the gate on this device dies.
-pub fn insiders(device: Device) -> impl Fn(&Path) -> bool {
-    // A bind that the whole machine sees says nothing about any one process.
-    let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
-    // The process that clears the gate away has its root open.
-    let is_ours = |process: &Path| {
-        fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == NAME.to_bytes())
-    };
-    move |process| {
-        (works_in(process, device) || binds_count && was_given(process, device)) && !is_ours(process)
-    }
-}
-
-/// For a reader to keep open beside a gate's device, so that the agent [finds it](has_inherited).
+/// For a reader to keep open beside a gate's device, so that the agent finds it.
 pub fn mark(alive: &fs::File) -> std::io::Result<OwnedFd> {
     let link = format!("/proc/self/fd/{}", alive.as_raw_fd());
     Ok(rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
 }
 
-/// Whether the process is a reader that keeps the device of the gate with this sign of life. One of its threads has the
-/// device, perhaps in an io_uring, and it has the [`mark`], whose link in `/proc` has no permissions.
-pub fn has_inherited(process: &Path, alive: &fs::Metadata) -> bool {
-    let open = |owner: &Path, name: &'static str| {
-        let all = fs::read_dir(owner.join("fd")).into_iter().flatten().flatten();
-        all.filter(move |it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
-    };
-    let is_the_mark = |link: fs::DirEntry| {
-        link.metadata().is_ok_and(|it| it.mode() & 0o777 == 0)
-            && link.path().metadata().is_ok_and(|it| (it.dev(), it.ino()) == (alive.dev(), alive.ino()))
-    };
-    let has_a_device = |thread: fs::DirEntry| {
-        let about =
-            |ring: fs::DirEntry| fs::read_to_string(thread.path().join("fdinfo").join(ring.file_name()));
-        open(&thread.path(), "/dev/fuse").next().is_some()
-            || open(&thread.path(), "anon_inode:[io_uring]").flat_map(about).any(|it| it.contains("fuse"))
-    };
-    open(process, ALIVE).any(is_the_mark)
-        && fs::read_dir(process.join("task")).into_iter().flatten().flatten().any(has_a_device)
+/// Whether the process with this folder in `/proc` has stayed in the gate on this device.
+///
+/// That never makes it ours to end. It only tells which of a gate's proven readers cannot outlive it.
+pub fn is_inside(process: &Path, device: Device) -> bool {
+    works_in(process, device) || was_given(process, device)
 }
 
 /// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 
 from . import _heirs, _keeper_main
 from ._first_process import become_killable
-from ._keeper_main import ASTRAY, CLOSED, EXITING, has_ended, leads_astray, why_spoilt
+from ._keeper_main import ASTRAY, CLOSED, EXITING, is_our_proc, leads_astray, send, start_time, why_spoilt
 from ._last_look import LastLook
 from ._version import Version
 
@@ -144,7 +144,7 @@ class _Process:
                     check=True,
                 )
                 self._pid = int(ours.recv(16, socket.MSG_DONTWAIT))
-                self._started, self._socket = _start_time(self._pid), os.fstat(ours.fileno())
+                self._started, self._socket = start_time(self._pid), os.fstat(ours.fileno())
                 self._line = ours.detach()
         except (OSError, subprocess.CalledProcessError) as cause:
             if getattr(cause, "errno", 0) is None:
@@ -181,14 +181,9 @@ class _Process:
         return None
 
     def _kill(self) -> None:
-        with (
-            suppress(FileNotFoundError, ProcessLookupError, PermissionError),
-            open(f"/proc/{self._pid}/stat", "rb") as state,
-        ):
-            if _start_time(self._pid) == self._started:
-                os.kill(self._pid, signal.SIGKILL)
-                while not has_ended(state.fileno()):
-                    time.sleep(0.001)
+        if is_our_proc() and send(self._pid, self._started, signal.SIGKILL):
+            while start_time(self._pid) == self._started:
+                time.sleep(0.001)
 
 
 def _find_python() -> str:
@@ -199,11 +194,6 @@ def _find_python() -> str:
     if not os.access(installed, os.X_OK):
         raise _CannotStart("there is no Python to run it")
     return installed
-
-
-def _start_time(pid: int) -> bytes:
-    """With the pid, this names a process for good."""
-    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
 
 
 def has_a_part_of(ref: str, socket_path: str) -> bool:

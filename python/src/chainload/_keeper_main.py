@@ -13,8 +13,8 @@ import select
 import signal
 import sys
 import time
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable
+from contextlib import ExitStack, suppress
 
 BETWEEN_CHECKS_SECONDS = 0.1
 GRACE_SECONDS = 10
@@ -23,6 +23,7 @@ BETWEEN_NOTES_SECONDS = 1
 # For whoever deletes a whole tier to get from the path to the lease's file.
 FOR_A_DELETION_SECONDS = 2
 LAST_SIGNAL = signal.SIGRTMAX - 1
+PIDFD_CALLS = {"pidfd_open": 434, "pidfd_send_signal": 424}
 # What a reader says to its keeper.
 CLOSED, EXITING = b".", b"?"
 ASTRAY = "its path was deleted, or replaced"
@@ -45,15 +46,15 @@ class Heirs:
     def note_births(self, readers: list[int]) -> None:
         """Takes in children while their parents still show whose they are. It looks at no stranger."""
         family, new = set[int](), {*readers, *self._known}
-        while new and _is_our_proc():
+        while new and is_our_proc():
             family |= new
             new = {child for pid in new for child in _children(pid)} - family
-        self._choose(family, readers)
+        self.choose(family, readers)
 
     def search(self, readers: Iterable[int] = ()) -> set[int]:
-        return self._choose(_processes(), readers)
+        return self.choose(processes(), readers)
 
-    def _choose(self, among: Iterable[int], readers: Iterable[int]) -> set[int]:
+    def choose(self, among: Iterable[int], readers: Iterable[int]) -> set[int]:
         children: dict[int, list[int]] = {}
         born, elders = {}, list(readers)
         for pid in among:
@@ -207,36 +208,73 @@ def end_readers(reader: int | None, state: int, lease: int, heirs: Heirs) -> Non
     """`reader` is `None` if it has closed the model. Only those who share the lease read on then."""
     name = os.path.basename(os.readlink(b"/proc/self/fd/%d" % lease))
 
-    def find() -> set[int]:
+    def find(among: Collection[int]) -> set[int]:
         # A fork has the lease's file mapped.
-        pids = {pid for pid in _processes() if name in _read(pid, "maps")}
+        pids = {pid for pid in among if name in _read(pid, "maps")}
         pids |= {reader} if reader and not has_ended(state) else set()
-        return pids | {pid for pid in heirs.search(pids) if reader or _has_open(pid, name)}
+        return pids | {pid for pid in heirs.choose(among, pids) if reader or _has_open(pid, name)}
 
     # The reader first, or it might outlive a child that it waits for, and go on.
-    for pid in sorted(find(), key=lambda it: it != reader):
-        with suppress(OSError):
-            os.kill(pid, signal.SIGTERM)
-            if pid == 1 and not _has_a_say(pid, signal.SIGTERM):
-                kill(pid)
+    for pid, born in sorted(prove(find), key=lambda it: it[0] != reader):
+        send(pid, born, signal.SIGTERM)
+        if pid == 1 and not _has_a_say(pid, signal.SIGTERM):
+            send(pid, born, signal.SIGKILL)
     kill_at = time.monotonic() + GRACE_SECONDS
-    while find() and time.monotonic() < kill_at:
+    while find(processes()) and time.monotonic() < kill_at:
         time.sleep(BETWEEN_CHECKS_SECONDS)
-    for pid in sorted(find(), reverse=True):
-        with suppress(OSError):
-            kill(pid)
+    for pid, born in sorted(prove(find), reverse=True):
+        send(pid, born, signal.SIGKILL)
 
 
-def kill(pid: int) -> None:
+def prove(find: Callable[[Collection[int]], set[int]]) -> list[tuple[int, int]]:
+    """Those that `find` picks, with their start times. It looks again, since a number may change hands."""
+    births = {pid: start_time(pid) for pid in find(processes())}
+    return [(pid, births[pid]) for pid in find(births) & births.keys()]
+
+
+def send(pid: int, born: int, number: int) -> bool:
+    """Through a pidfd, and only to the process with that number and start time. Returns whether it did."""
+    with suppress(OSError), ExitStack() as stack:
+        try:
+            handle = _pidfd_call("pidfd_open", pid)
+            stack.callback(os.close, handle)
+        except OSError as cause:
+            # Before Linux 5.3, and in some sandboxes, there is only the number.
+            if cause.errno not in (errno.ENOSYS, errno.EPERM):
+                raise
+            handle = None
+        if born < 0 or start_time(pid) != born:
+            return False
+        if handle is None:
+            os.kill(pid, number)
+        else:
+            _pidfd_call("pidfd_send_signal", handle, number)
+        if (pid, number) == (1, signal.SIGKILL):
+            _kill_first_process()
+        return True
+    return False
+
+
+def _pidfd_call(name: str, *words: int) -> int:
+    """A Python that was built for old systems lacks both."""
+    if call := getattr(os, name, None) or getattr(signal, name, None):
+        return int(call(*words) or 0)
+    import ctypes
+
+    words = (PIDFD_CALLS[name], *words, 0, 0)
+    if (result := int(ctypes.CDLL(None, use_errno=True).syscall(*map(ctypes.c_long, words)))) < 0:
+        raise OSError(ctypes.get_errno(), name)
+    return result
+
+
+def _kill_first_process() -> None:
     """The kernel drops our SIGKILL for a container's first process, which `_first_process.py` prepares."""
-    os.kill(pid, signal.SIGKILL)
-    if pid == 1:
-        import ctypes
+    import ctypes
 
-        for thread in os.listdir("/proc/1/task"):
-            ctypes.CDLL(None).tgkill(1, int(thread), LAST_SIGNAL)
-        # An exec has undone that, but the kernel's own SIGKILL comes once it has computed for a second.
-        resource.prlimit(1, resource.RLIMIT_CPU, (1, 1))
+    for thread in os.listdir("/proc/1/task"):
+        ctypes.CDLL(None).tgkill(1, int(thread), LAST_SIGNAL)
+    # An exec has undone that, but the kernel's own SIGKILL comes once it has computed for a second.
+    resource.prlimit(1, resource.RLIMIT_CPU, (1, 1))
 
 
 def _has_a_say(pid: int, number: int) -> bool:
@@ -258,13 +296,13 @@ def _is_a_helper(pid: int) -> bool:
     return any(it in _read(pid, "cmdline") for it in OUR_HELPERS)
 
 
-def _is_our_proc() -> bool:
+def is_our_proc() -> bool:
     """Otherwise it has another namespace's numbers."""
     return os.readlink("/proc/self") == str(os.getpid())
 
 
-def _processes() -> list[int]:
-    return [int(it) for it in os.listdir("/proc") if it.isdigit()] if _is_our_proc() else []
+def processes() -> list[int]:
+    return [int(it) for it in os.listdir("/proc") if it.isdigit()] if is_our_proc() else []
 
 
 def _children(pid: int) -> list[int]:
@@ -272,6 +310,11 @@ def _children(pid: int) -> list[int]:
         threads = os.listdir(f"/proc/{pid}/task")
         return [int(it) for thread in threads for it in _read(pid, f"task/{thread}/children").split()]
     return []
+
+
+def start_time(pid: int) -> int:
+    """With the pid, this names a process for good. It is -1 once that has ended."""
+    return _birth(pid)[1] if is_our_proc() else 0
 
 
 def _birth(pid: int) -> tuple[int, int]:

@@ -56,6 +56,7 @@ pub(crate) fn shield_readers(ledger: &SharedLedger, replica: &Replica, rotten: &
         if folder.part.chunks().meets(rotten)
             && has_readers().is_some()
             && folder.gate.open().is_ok()
+            && !folder.gate.is_dead_gate_in_the_way()
             && let Some(_ledger) = has_readers()
         {
             _ = folder.stable_path().lead_here(true);

@@ -81,6 +81,10 @@ impl Subject for Shown {
         }
     }
 
+    fn remove_mount_point(&self) {
+        remove_mount_point(&self.dir);
+    }
+
     fn plan(&self) -> Plan {
         let Contents { manifest, layout, .. } = &*self.contents;
         let files = self.part.files().iter().map(|&at| (&manifest.files()[at], layout.tier_of(at))).map(

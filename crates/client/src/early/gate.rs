@@ -11,9 +11,12 @@ use std::{
 
 use chainload_paths::gate::{
     AWAITED_ATTRIBUTE, BYPASSED, Device, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE,
-    device_of_folder, insiders, mark, thread_name, was_given, works_in,
+    device_of_folder, is_inside, mark, thread_name,
 };
-use chainload_paths::{ending::Stopped, without_name};
+use chainload_paths::{
+    ending::{Stopped, is_our_descendant},
+    without_name,
+};
 use nix::sys::signal::SigSet;
 use rustix::{
     fs::{Mode, OFlags, getxattr},
@@ -189,13 +192,16 @@ impl Watch {
         has_no_writer(&self.sign_of_life)
     }
 
-    /// For a holder of a dead gate's device. Its program may have given the path to a process that it did not start.
-    pub fn end_others_inside(&self) {
-        let (point, device) = self.mount();
+    /// For a holder of a dead gate's device, which is about to let go of it.
+    pub fn end_descendants_inside(&self) {
+        let ((point, device), us) = (self.mount(), Path::new("/proc/self"));
         // A later gate unlinks this sign of life, and may get the same number.
         let is_latest = self.sign_of_life.metadata().is_ok_and(|it| it.nlink() > 0);
-        if is_latest && device_of_folder(&point) == Some(device) {
-            _ = Stopped::default().add_all(insiders(device));
+        if is_latest
+            && device_of_folder(&point) == Some(device)
+            && any_from(us, &|it| it != us && is_inside(it, device))
+        {
+            _ = Stopped::default().add_all(|it| is_our_descendant(it) && is_inside(it, device));
         }
     }
 
@@ -214,9 +220,9 @@ impl Watch {
     /// Once paths lead past the gate, its death matters only to one who has stayed inside it.
     pub fn is_lost(&self) -> bool {
         let Place { ref fifo, device } = self.place;
-        let is_inside = |process: &Path| works_in(process, device) || was_given(process, device);
         let judge = || {
-            !self.is_bypassed() || self.mode() & UNUSED == 0 && any_from(Path::new("/proc/self"), &is_inside)
+            !self.is_bypassed()
+                || self.mode() & UNUSED == 0 && any_from(Path::new("/proc/self"), &|it| is_inside(it, device))
         };
         // One that has been unmounted lives on for as long as a file is open.
         let has_gone = self.is_lost.get().is_some()

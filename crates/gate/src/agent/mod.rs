@@ -107,7 +107,7 @@ impl Gate {
         self.order(&Order::Clear(place))
     }
 
-    /// Blocks. Kills every process that is inside the place's gate, which must have died.
+    /// Blocks. Kills the readers that are inside the place's gate, which must have died.
     pub fn end_stranded(&self, place: Place, unmounts: bool) -> io::Result<()> {
         let _search = self.searches.read_recursive();
         self.order(&Order::EndStranded { place, unmounts })

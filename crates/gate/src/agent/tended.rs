@@ -47,6 +47,8 @@ pub trait Subject {
     /// Whether only a gate can show it.
     fn is_spread(&self) -> bool;
     fn make_mount_point(&self) -> io::Result<()>;
+    /// Once no gate is mounted there.
+    fn remove_mount_point(&self);
     fn spoil_leases(&self, cause: &str);
 }
 
@@ -70,6 +72,8 @@ enum State {
     /// It has been stopped, and paths may lead past it. It may yet wake, or die.
     Silent(Hold),
     Failed(String),
+    /// A gate has died, and cannot be cleared away yet.
+    InTheWay,
     /// A gate has died, and is still mounted.
     Abandoned,
     /// The same, but nobody is left inside. Its cover stays for the readers, since a container may have no other path.
@@ -115,7 +119,8 @@ impl<S: Subject> TendedGate<S> {
                     self.clear(true);
                     // Its link cannot be made in a dead gate, and the call would wait for as long as anyone has the device.
                     if !self.subject.is_spread() && self.is_dead_gate_in_the_way() {
-                        return Err(io::Error::other("a dead gate is still mounted"));
+                        *self.state.lock() = State::InTheWay;
+                        return Ok(());
                     }
                 }
                 // The last mount point to go takes `gates/` with it, perhaps just now.
@@ -141,9 +146,13 @@ impl<S: Subject> TendedGate<S> {
     pub fn describe(&self) -> Gated {
         let gate = match &*self.state.lock() {
             State::Held(_) => Ok(self.place.sign_of_life()),
+            // A reader that sees it dead keeps off its path, and waits for the whole version.
+            State::InTheWay if !self.place.is_bypassed() => Ok(self.place.sign_of_life()),
             State::Silent(_) => Err(SILENT.into()),
             State::Failed(cause) => Err(cause.clone()),
-            State::Shut | State::Abandoned | State::Vacated => Err("the gate has ended".into()),
+            State::Shut | State::InTheWay | State::Abandoned | State::Vacated => {
+                Err("the gate has ended".into())
+            }
         };
         let is_spread = self.subject.is_spread();
         Gated { is_arriving: !is_spread || !self.subject.is_whole(), is_spread, gate }
@@ -219,6 +228,10 @@ impl<S: Subject> TendedGate<S> {
                 let _changing = self.changing.lock();
                 if matches!(self.take_hold(true), Ok(None)) {
                     self.clear(unmounts);
+                    // Whoever still has the path must find nothing there, rather than some of the files.
+                    if unmounts && !self.subject.is_whole() && matches!(*self.state.lock(), State::Shut) {
+                        self.subject.remove_mount_point();
+                    }
                     if !unmounts {
                         let is_stuck = self.is_stuck.load(Relaxed);
                         *self.state.lock() = if is_stuck { State::Abandoned } else { State::Vacated };
@@ -238,11 +251,11 @@ impl<S: Subject> TendedGate<S> {
         let can_retry = self.gate.is_available() && device_of_folder(&self.place.mount_point()).is_some();
         if !self.is_stuck.swap(failure.is_some() && can_retry, Relaxed) || failure.is_none() {
             let model = self.subject.label();
-            tracing::warn!(%model, failure, "a gate has died; ending whoever is still inside it");
+            tracing::warn!(%model, failure, "a gate has died; ending the readers that are still inside it");
         }
     }
 
-    fn is_dead_gate_in_the_way(&self) -> bool {
+    pub fn is_dead_gate_in_the_way(&self) -> bool {
         let point = self.place.mount_point();
         self.is_stuck.load(Relaxed) && device_of_folder(&point) != point.parent().and_then(device_of_folder)
     }

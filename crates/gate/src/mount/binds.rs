@@ -1,7 +1,7 @@
 //! What stands in for passthrough: each file that has arrived is bind-mounted over its name in the gate.
 //!
 //! An `open` that was waiting is then told that its inode is stale. The kernel walks the path once more by itself,
-//! and finds the real file. All this walks our own mount, so the thread that answers the kernel must not do it.
+//! and finds the real file. All this walks our own mount, and so is the [walker](super::walker)'s work.
 //!
 //! No bind outlasts its file's place in the tier. The kernel asks us about a file's name before each crossing of its bind.
 //! If the tier no longer has what was bound, the name begins a new *life*, under another inode number, and the kernel
@@ -40,19 +40,19 @@ pub(super) struct Binds {
 }
 
 impl Binds {
-    /// Gives the call back if it must go on waiting.
-    pub fn answer(&self, gate: &Inheritance, open: Open) -> Option<Open> {
-        if gate.copy.find(open.file).is_none() {
-            return Some(open);
-        }
-        self.bound.lock().remove(&open.file);
-        _ = self.update(gate, open.file);
-        match self.sent.lock().insert((open.thread, open.file)) {
+    /// For a file that has arrived, and has been [bound afresh](Self::renew).
+    pub fn answer(&self, thread: u32, open: Open) {
+        match self.sent.lock().insert((thread, open.file)) {
             true => open.reply.error(Errno::ESTALE),
             // It sees no bind, as in a sandbox with mounts of its own, and the kernel would not try a third time.
             false => open.reply.opened(FileHandle(0), FopenFlags::FOPEN_NOFLUSH),
         }
-        None
+    }
+
+    /// Somebody has opened the gate's own file, so its bind may have gone.
+    pub fn renew(&self, gate: &Inheritance, file: usize) -> io::Result<()> {
+        self.bound.lock().remove(&file);
+        self.update(gate, file)
     }
 
     /// Due before the kernel is told what a file's name stands for.

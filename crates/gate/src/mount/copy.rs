@@ -95,6 +95,12 @@ impl TierCopy {
         self.plan.files.iter().rev().all(|file| reach_in(&self.home, file, OFlags::PATH).is_some())
     }
 
+    /// Whether every file has arrived, though no directory will ever have them all.
+    pub fn is_whole_and_spread(&self) -> bool {
+        self.plan.files.iter().any(|it| it.is_in_other_root)
+            && (0..self.plan.files.len()).rev().all(|file| self.find(file).is_some())
+    }
+
     pub fn is_deleted(&self) -> bool {
         self.home.metadata().is_ok_and(|it| it.nlink() == 0)
     }
@@ -135,14 +141,16 @@ impl MountPoint {
         Ok(Self { gates, name: place.name.clone(), user })
     }
 
-    pub fn mount(&self, device: &File, group: u32) -> io::Result<()> {
+    /// Returns the folder that it hides.
+    pub fn mount(&self, device: &File, group: u32) -> io::Result<File> {
         let (point, user) = (owned(beneath(&self.gates, &self.name)?, self.user)?, self.user);
         let fd = device.as_raw_fd();
         let options =
             format!("fd={fd},rootmode=40000,user_id={user},group_id={group},allow_other,default_permissions");
         let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
         mount(&self.name, path_of(&point), FILE_SYSTEM, flags, &*std::ffi::CString::new(options)?)
-            .map_err(|cause| io::Error::other(format!("cannot mount the gate: {cause}")))
+            .map_err(|cause| io::Error::other(format!("cannot mount the gate: {cause}")))?;
+        Ok(point)
     }
 
     /// Paths lead past the gate from now on. Whoever is inside it stays there.
@@ -163,6 +171,11 @@ impl MountPoint {
     /// It asks only the kernel.
     pub fn root(&self) -> io::Result<File> {
         beneath(&self.gates, &self.name)
+    }
+
+    /// The folder of the copy that it shows.
+    pub fn home(&self) -> io::Result<File> {
+        owned(beneath(&self.gates, &format!("../{}", self.name))?, self.user)
     }
 
     /// What a reader finds at this path in the mount.
@@ -197,7 +210,7 @@ pub(super) fn detach(folder: &File, name: &str) -> io::Result<()> {
 }
 
 pub(super) fn path_of(handle: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
+    format!("/proc/thread-self/fd/{}", handle.as_raw_fd()).into()
 }
 
 fn open_root(root: &Path, user: u32) -> io::Result<File> {

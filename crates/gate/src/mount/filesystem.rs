@@ -1,4 +1,4 @@
-//! The answers to the kernel. None of them waits: a late `open` is put aside, and answered by another thread.
+//! The answers to the kernel. None of them waits: a call that must is put aside, and answered by another thread.
 
 use std::{
     ffi::OsStr,
@@ -20,11 +20,11 @@ use super::{
     binds, holders,
     server::Server,
     tree::{Node, Tree},
-    waiting::Open,
+    waiting::{Call, Open, Wish},
 };
 
 /// A version never changes, so the kernel may keep what it is told.
-const FOR_EVER: Duration = Duration::from_secs(1 << 30);
+pub(super) const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 
 /// An inode's number is its node's in the tree, with the file's life above that.
 pub(super) struct Filesystem {
@@ -44,8 +44,12 @@ impl Filesystem {
     }
 
     /// How long the kernel may go by a name without asking again.
-    fn lifetime(&self, found: &FileAttr) -> Duration {
-        if found.kind == FileType::RegularFile && self.server.binds() { Duration::ZERO } else { FOR_EVER }
+    fn lifetime(&self, folder: INodeNo, found: &FileAttr) -> Duration {
+        let must_ask = match found.kind {
+            FileType::RegularFile => self.server.binds(),
+            _ => folder == INodeNo::ROOT && !self.server.entrance.is_open(),
+        };
+        if must_ask { Duration::ZERO } else { FOR_EVER }
     }
 
     fn describe(&self, number: u32) -> Option<FileAttr> {
@@ -98,13 +102,18 @@ impl fuser::Filesystem for Filesystem {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let number = name.to_str().and_then(|name| self.tree.look_up(parent.0 as u32, name));
         if let Some(&Node::File(file)) = number.and_then(|number| self.tree.get(number)) {
             self.server.handle_lookup(file);
         }
         match number.and_then(|number| self.describe(number)) {
-            Some(found) => reply.entry_with_ttls(&FOR_EVER, &self.lifetime(&found), &found, Generation(0)),
+            Some(found) if parent == INodeNo::ROOT => {
+                self.server.handle(call(request, Wish::Enter(found, reply)))
+            }
+            Some(found) => {
+                reply.entry_with_ttls(&FOR_EVER, &self.lifetime(parent, &found), &found, Generation(0))
+            }
             None => reply.error(Errno::ENOENT),
         }
     }
@@ -119,7 +128,7 @@ impl fuser::Filesystem for Filesystem {
     /// A listing describes its files too, which spares a reader one wait for us at each `open`.
     fn readdirplus(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -128,10 +137,13 @@ impl fuser::Filesystem for Filesystem {
         let Some(Node::Folder { parent, entries }) = self.tree.get(inode.0 as u32) else {
             return reply.error(Errno::ENOTDIR);
         };
+        // `du` and `rm -r` of a tier would wait at the entrance.
+        let is_hidden = inode == INodeNo::ROOT && !self.server.walker.is(request.pid());
+        let entries = if is_hidden { &[][..] } else { entries };
         let dots = [(".".to_owned(), inode.0 as u32), ("..".to_owned(), *parent)];
         for (at, (name, number)) in dots.iter().chain(entries).enumerate().skip(offset as usize) {
             let found = self.describe(*number).expect("an entry is in the tree");
-            if reply.add(at as u64 + 1, name, &self.lifetime(&found), &found, Generation(0)) {
+            if reply.add(at as u64 + 1, name, &self.lifetime(inode, &found), &found, Generation(0)) {
                 break;
             }
         }
@@ -140,7 +152,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let Some((file, life)) = self.file(inode) else { return reply.error(Errno::EISDIR) };
-        self.server.handle_open(Open { file, life, reply, id: request.request_id(), thread: request.pid() });
+        self.server.handle(call(request, Wish::Open(Open { file, life, reply })));
     }
 
     fn read(
@@ -204,6 +216,10 @@ impl fuser::Filesystem for Filesystem {
         };
         give(value, room, reply);
     }
+}
+
+fn call(request: &Request, wish: Wish) -> Call {
+    Call { id: request.request_id(), thread: request.pid(), wish }
 }
 
 fn give(value: &str, room: u32, reply: ReplyXattr) {

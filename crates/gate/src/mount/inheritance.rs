@@ -10,6 +10,8 @@ pub(super) type IsLeased = fn(&Path) -> bool;
 pub(super) struct Inheritance {
     pub device: File,
     pub copy: TierCopy,
+    /// The folder that the mount hides.
+    pub beneath: File,
     pub notes: Notes,
     pub only_binds: bool,
     pub is_leased: IsLeased,

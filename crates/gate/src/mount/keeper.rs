@@ -7,12 +7,12 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     os::{
         fd::{AsFd, AsRawFd},
         unix::net::UnixStream,
     },
-    process, thread,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -20,7 +20,7 @@ use chainload_paths::gate::NAME;
 use nix::{
     sys::{
         signal::SigSet,
-        wait::{WaitStatus, waitpid},
+        wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::{ForkResult, Gid, fork, geteuid, setfsgid, setfsuid, setgroups},
 };
@@ -75,13 +75,13 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
     match order {
         Order::Clear(place) => MountPoint::open(&place, user)?.unmount().map(|()| None),
         Order::EndStranded { place, unmounts } => {
-            stranded::end(&MountPoint::open(&place, user)?, &place.sign_of_life(), unmounts).map(|()| None)
+            stranded::end(&MountPoint::open(&place, user)?, unmounts).map(|()| None)
         }
         Order::Show { plan, only_binds } => {
             let (notes, copy) = (Notes::new(plan.files.len())?, TierCopy::open(plan, user, group)?);
             let mounted = copy.point.unmount().and_then(|()| copy.point.mount(&device, group));
-            mounted.inspect_err(|_| copy.remove_bell())?;
-            Ok(Some(Inheritance { device, copy, notes, only_binds, is_leased }))
+            let beneath = mounted.inspect_err(|_| copy.remove_bell())?;
+            Ok(Some(Inheritance { device, copy, beneath, notes, only_binds, is_leased }))
         }
     }
 }
@@ -105,11 +105,17 @@ fn keep(gate: Inheritance, line: &UnixStream) {
     while short_lives < MOST_SHORT_LIVES {
         let born = Instant::now();
         // SAFETY: this process has one thread.
-        match unsafe { fork() } {
-            Ok(ForkResult::Child) => process::exit(server::run(gate, line).is_err().into()),
-            Ok(ForkResult::Parent { child }) => {
-                if matches!(waitpid(child, None), Ok(WaitStatus::Exited(_, 0))) {
+        match io::pipe().and_then(|ends| Ok((ends, unsafe { fork() }?))) {
+            Ok((_ends, ForkResult::Child)) => server::run(gate, line),
+            // A server cannot be reaped while its walker waits for the next, but it has closed its files.
+            Ok(((mut ended, writer), ForkResult::Parent { child })) => {
+                drop(writer);
+                _ = ended.read_to_end(&mut Vec::new());
+                if gate.notes.has(Note::Finished) {
+                    _ = waitpid(child, None);
                     return;
+                }
+                while waitpid(None, Some(WaitPidFlag::WNOHANG)).is_ok_and(|it| it != WaitStatus::StillAlive) {
                 }
             }
             Err(_) => thread::sleep(SHORT_LIFE / 2),

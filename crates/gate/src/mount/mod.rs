@@ -3,21 +3,24 @@
 //! To `test -f`, every error means that a file is absent, so a reader must never get one. While either process
 //! lives, calls wait instead of failing. The keeper replaces a server that dies, and the kernel repeats to the new
 //! one what the old had not answered. If both die, readers see it on a FIFO, and the agent has
-//! whoever is left inside ended.
+//! those that are left inside ended.
 
 mod backings;
 mod binds;
 mod copy;
+mod entrance;
 mod filesystem;
 mod holders;
 mod inheritance;
 mod keeper;
 mod notes;
+mod proof;
 mod reader;
 mod server;
 mod stranded;
 mod tree;
 mod waiting;
+mod walker;
 
 use std::{
     env, io,
@@ -33,7 +36,6 @@ pub use chainload_paths::gate::NAME;
 pub(crate) use holders::require_rings;
 use inheritance::IsLeased;
 use parking_lot::Mutex;
-pub use stranded::end_all_inside;
 
 const ROLE_VARIABLE: &str = "_CHAINLOAD_GATE";
 

@@ -15,6 +15,10 @@ pub(super) enum Note {
     /// Set last by the first server, if the kernel can repeat its requests to a successor.
     KernelResends,
     Passthrough,
+    /// The kernel has learnt the name of the [entrance](super::entrance), so a call for that can wait.
+    NameIsKept,
+    /// The server has ended of its own accord, and needs no successor.
+    Finished,
     /// A file's life and its backing, which change in one step.
     File(usize),
     /// The inode in the tier that the file stands for.
@@ -60,8 +64,10 @@ impl Note {
         match self {
             Self::KernelResends => 0,
             Self::Passthrough => 1,
-            Self::File(file) => 2 + 2 * file,
-            Self::Inode(file) => 3 + 2 * file,
+            Self::NameIsKept => 2,
+            Self::Finished => 3,
+            Self::File(file) => 4 + 2 * file,
+            Self::Inode(file) => 5 + 2 * file,
         }
     }
 }

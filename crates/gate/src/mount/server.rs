@@ -19,21 +19,26 @@ use std::{
 };
 
 use chainload_paths::gate::{BYPASSED, GATED, UNUSED, thread_name};
-use fuser::{Config, Errno, InitFlags, RequestId, Session, SessionACL};
+use fuser::{Config, Errno, Generation, InitFlags, RequestId, Session, SessionACL};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    fs::{AtFlags, unlinkat},
+};
 
 use super::{
     backings::{self, Backings},
     binds::{self, Binds},
     copy::{TierCopy, path_of},
-    filesystem::Filesystem,
+    entrance::{self, Entrance},
+    filesystem::{FOR_EVER, Filesystem},
     inheritance::Inheritance,
     notes::Note,
     reader::sees_new_mounts,
-    waiting::{Open, Waiting},
+    waiting::{Call, Waiting, Wish},
+    walker::Walker,
 };
-use crate::order::{self, ANY_FILE};
+use crate::order::{self, ANY_FILE, MODEL};
 
 /// The bell tells of most things. This is for the end of a lease or of the agent, and for a deleted tier.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
@@ -46,18 +51,23 @@ pub(super) struct Server {
     pub gate: Inheritance,
     pub backings: Backings,
     binds: Binds,
+    pub entrance: Entrance,
+    pub walker: Walker,
     pub kernel_resends: Once,
     waiting: Waiting,
     /// Held from our own unmount until the bell has gone. A bell that is left behind tells the agent of a death.
     ending: Mutex<()>,
 }
 
-/// Returns once nothing is left of the mount. The first server tells `line` whether the gate is up.
-pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
-    let (backings, binds, waiting, ending) = Default::default();
-    let server = Arc::new(Server { gate, backings, binds, waiting, ending, kernel_resends: Once::new() });
+/// Exits once nothing is left of the mount. The first server tells `line` whether the gate is up.
+pub(super) fn run(gate: Inheritance, line: &UnixStream) -> ! {
+    let (backings, binds, walker, waiting, ending) = Default::default();
+    let (entrance, kernel_resends) = (Entrance::new(&gate.copy), Once::new());
+    let server =
+        Arc::new(Server { gate, backings, binds, entrance, walker, waiting, ending, kernel_resends });
     let is_first = !server.gate.notes.has(Note::KernelResends);
     let session = if is_first { begin(&server) } else { resume(&server) }.and_then(|session| {
+        Walker::start(&server)?;
         let server = server.clone();
         thread::Builder::new().spawn(move || server.follow_the_tier()).map(|_| session)
     });
@@ -67,9 +77,11 @@ pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
         }
         order::answer(line, &session);
     }
-    let outcome = session?.run();
+    let outcome = session.and_then(Session::run);
     let (_ending, copy) = (server.ending.lock(), &server.gate.copy);
-    outcome?;
+    if outcome.is_err() {
+        process::exit(1);
+    }
     // Otherwise any reader that is left has lost it.
     if copy.has_declared(BYPASSED) {
         copy.declare(BYPASSED | UNUSED);
@@ -81,7 +93,7 @@ pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
     if copy.is_deleted() {
         copy.point.remove();
     }
-    Ok(())
+    server.finish()
 }
 
 fn begin(server: &Arc<Server>) -> io::Result<Session<Filesystem>> {
@@ -119,11 +131,12 @@ fn resume(server: &Arc<Server>) -> io::Result<Session<Filesystem>> {
 }
 
 impl Server {
-    pub fn handle_open(&self, open: Open) {
-        let file = open.file as u32;
-        if let Some(open) = if self.binds() { Some(open) } else { self.backings.answer(&self.gate, open) } {
-            self.waiting.add(open);
-            self.ring(file);
+    pub fn handle(&self, call: Call) {
+        let file = if let Wish::Open(open) = &call.wish { Some(open.file as u32) } else { None };
+        // A bind takes a walk, which this thread would have to answer.
+        if let Some(call) = if self.binds() && file.is_some() { Some(call) } else { self.answer(call) } {
+            self.waiting.add(call);
+            self.ring(file.unwrap_or(0));
         }
     }
 
@@ -174,15 +187,17 @@ impl Server {
     fn follow_the_tier(&self) {
         let (copy, born) = (&self.gate.copy, Instant::now());
         let (mut named, mut has_rung) = (BTreeSet::from([ANY_FILE]), false);
+        _ = entrance::keep_name(self, !self.entrance.is_open());
         while !copy.is_deleted() {
             // Somebody else has unmounted it. The agent starts another once this one has ended.
             if copy.has_bell() && !copy.point.is_mounted() {
                 let _ending = self.ending.lock();
                 copy.leave();
-                process::exit(0);
+                self.finish();
             }
-            self.update_binds(|&file| named.contains(&ANY_FILE) || named.contains(&(file as u32)));
-            self.waiting.review(|open| self.answer(open));
+            self.update_binds(named.clone());
+            self.review_entrance(!named.is_empty());
+            self.waiting.review(|call| self.answer(call));
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
                 self.review_need();
             }
@@ -194,29 +209,49 @@ impl Server {
             has_rung |= named.contains(&ANY_FILE);
         }
         copy.point.remove();
-        process::exit(0);
+        self.finish();
+    }
+
+    fn finish(&self) -> ! {
+        self.gate.notes.set(Note::Finished, 1);
+        process::exit(0)
     }
 
     /// Gives the call back if it must go on waiting.
-    fn answer(&self, open: Open) -> Option<Open> {
-        let open = match self.binds() {
-            true => self.binds.answer(&self.gate, open),
-            false => self.backings.answer(&self.gate, open),
-        }?;
-        if self.gate.copy.has_bell() {
-            return Some(open);
+    fn answer(&self, Call { id, thread, wish }: Call) -> Option<Call> {
+        let copy = &self.gate.copy;
+        let wish = match wish {
+            Wish::Open(open) if !self.binds() => Wish::Open(self.backings.answer(&self.gate, open)?),
+            Wish::Open(open) if copy.find(open.file).is_some() => {
+                _ = self.walker.run(move |it, _| it.binds.renew(&it.gate, open.file));
+                self.binds.answer(thread, open);
+                return None;
+            }
+            Wish::Enter(found, reply) if self.walker.is(thread) || self.entrance.admits(copy, thread) => {
+                let lifetime = if self.entrance.is_open() { FOR_EVER } else { Duration::ZERO };
+                reply.entry_with_ttls(&FOR_EVER, &lifetime, &found, Generation(0));
+                return None;
+            }
+            unmet => unmet,
+        };
+        let call = Call { id, thread, wish };
+        match call.wish {
+            // The gate has ended, so nobody leases or loads the copy.
+            _ if !copy.has_bell() => call.fail(Errno::EIO),
+            // The gate is microseconds old. No other error leaves the name in its place.
+            Wish::Enter(..) if !self.gate.notes.has(Note::NameIsKept) => call.fail(Errno::EINTR),
+            _ => return Some(call),
         }
-        // The gate has ended, so nobody leases or loads the copy. The kernel looks the path up again, and now goes past us.
-        open.reply.error(Errno::ESTALE);
         None
     }
 
-    fn update_binds(&self, is_due: impl Fn(&usize) -> bool) {
-        let copy = &self.gate.copy;
-        if self.binds() {
-            (0..copy.plan.files.len())
-                .filter(is_due)
-                .for_each(|file| _ = self.binds.update(&self.gate, file));
+    fn update_binds(&self, named: BTreeSet<u32>) {
+        if self.binds() && !named.is_empty() {
+            _ = self.walker.run(move |Server { gate, binds, .. }, _| {
+                let is_due = |&file: &usize| named.contains(&ANY_FILE) || named.contains(&(file as u32));
+                (0..gate.copy.plan.files.len()).filter(is_due).for_each(|file| _ = binds.update(gate, file));
+                Ok(())
+            });
         }
     }
 
@@ -238,13 +273,38 @@ impl Server {
         let is_spare = is_free && (is_covered || copy.needs_no_gate());
         if is_free && !self.is_in_use() {
             self.end();
-        } else if is_spare != is_covered && binds::set_covered(copy, false).is_ok() {
-            self.update_binds(|_| true);
-            if binds::set_covered(copy, is_spare).is_ok() {
-                copy.declare(if is_spare { BYPASSED } else { 0 });
-            }
+        } else if is_spare != is_covered && self.set_covered(is_spare).is_ok() {
+            copy.declare(if is_spare { BYPASSED } else { 0 });
+            self.ring(0);
         }
         _ = copy.bell.unlock();
+    }
+
+    /// The entrance is open only while it is covered.
+    fn set_covered(&self, is_covered: bool) -> io::Result<()> {
+        let cover = |is_on| self.walker.run(move |it, _| binds::set_covered(&it.gate.copy, is_on));
+        entrance::set_open(self, false)?;
+        cover(false).and_then(|()| entrance::keep_name(self, true))?;
+        self.update_binds([ANY_FILE].into());
+        cover(is_covered)?;
+        entrance::set_open(self, is_covered).and_then(|()| entrance::keep_name(self, !is_covered))
+    }
+
+    /// A spread version is never covered, so its entrance is open while it is whole.
+    fn review_entrance(&self, has_news: bool) {
+        let (copy, was_open) = (&self.gate.copy, self.entrance.is_open());
+        self.entrance.forget_threads();
+        if !copy.has_bell() {
+            return;
+        }
+        let is_open = was_open && !has_news || copy.has_declared(BYPASSED) || copy.is_whole_and_spread();
+        if is_open != was_open {
+            _ = entrance::keep_name(self, !is_open);
+        }
+        // Again and again, since a slow reader may bring the kernel an answer from before it was opened.
+        if is_open || was_open {
+            _ = entrance::set_open(self, is_open);
+        }
     }
 
     fn is_in_use(&self) -> bool {
@@ -256,8 +316,13 @@ impl Server {
 
     fn end(&self) {
         let (_ending, copy) = (self.ending.lock(), &self.gate.copy);
+        // Whoever still has the path must find nothing there, rather than some of the files.
+        if !copy.needs_no_gate() {
+            _ = unlinkat(&self.gate.beneath, MODEL, AtFlags::empty());
+        }
         if copy.point.unmount().is_ok() {
             copy.remove_bell();
+            _ = entrance::keep_name(self, false);
         }
     }
 }

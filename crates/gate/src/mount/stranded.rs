@@ -1,6 +1,6 @@
-//! Ends whoever is still inside a gate that has died, since every file looks absent to them.
+//! Ends the [readers](super::proof) that are still inside a gate that has died, since every file looks absent to them.
 //!
-//! The agent orders that. So does `run`, which needs no agent, before it lets go of the gate's device.
+//! The agent orders that, for when their own watchers are dead or stopped.
 
 use std::{
     fs, io,
@@ -12,14 +12,16 @@ use std::{
 };
 
 use chainload_paths::{
-    ending::{cannot_die, lineage},
-    gate::{Device, VACATED, device_of_folder, has_inherited, insiders},
+    ending::cannot_die,
+    gate::{Device, NAME, VACATED, device_of_folder, was_given, works_in},
 };
-use nix::unistd::setfsuid;
 use rustix::mount::{UnmountFlags, unmount};
 
-use super::copy::{FILE_SYSTEM, MountPoint, path_of};
-use crate::Stopped;
+use super::{
+    copy::{FILE_SYSTEM, MountPoint, path_of},
+    proof::{Readers, as_its_owner},
+};
+use crate::{ALIVE, Stopped};
 
 /// Between SIGSTOP and SIGKILL, so that `run` still finds its command inside, and says why that ends.
 const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
@@ -28,40 +30,44 @@ const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
 const FOR_A_HOLDER: Duration = Duration::from_secs(2);
 
 /// With `unmounts`, they are looked for again after that, since it takes the cover from a container too.
-pub(super) fn end(point: &MountPoint, alive: &Path, unmounts: bool) -> io::Result<()> {
+pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
     // While this is open, no other file system can get the device's number.
     let root = point.root()?;
     let device = device_of_folder(&path_of(&root)).filter(|&device| is_a_gate(device));
-    let mut stopped = Stopped::default();
-    if let Some(device) = device {
-        stop_all(device, &mut stopped)?;
-        declare_vacated(alive);
-    }
+    let (Some(device), Ok(handle)) = (device, point.home()) else {
+        return if unmounts { point.unmount() } else { Ok(()) };
+    };
+    let (home, mut stopped) = (path_of(&handle), Stopped::default());
+    let readers = Readers::of(home.clone());
+    let is_stranded = |it: &Path| readers.include(it) && as_its_owner(it, |it| is_inside(it, device));
+    stopped.add_all(is_stranded)?;
+    declare_vacated(&home.join(ALIVE));
     if unmounts {
-        if let Some(device) = device
-            && !await_holders(root.try_clone()?)
-        {
-            end_heirs(&root, device, alive)?;
+        if !await_holders(root.try_clone()?) {
+            end_holders(&root, &Readers::with_the_device(home), is_stranded)?;
         }
         point.unmount()?;
     }
-    let Some(device) = device else { return Ok(()) };
-    finish(device, stopped).map(Stopped::kill_and_wait)
+    stopped.add_all(is_stranded)?;
+    if !stopped.is_empty() {
+        thread::sleep(FOR_THEIR_CLIENTS);
+    }
+    stopped.kill_and_wait();
+    Ok(())
+}
+
+fn is_inside(reader: &Path, device: Device) -> bool {
+    // Another process that clears this gate has its root open.
+    let is_ours = || fs::read(reader.join("comm")).is_ok_and(|it| it.trim_ascii_end() == NAME.to_bytes());
+    // A bind that the whole machine sees, as the kubelet's are, is none of the reader's.
+    let has_its_own_bind = || was_given(reader, device) && !was_given(Path::new("/proc/self"), device);
+    (works_in(reader, device) || has_its_own_bind()) && !is_ours()
 }
 
 /// A holder that may not kill everybody inside keeps the device until this.
 fn declare_vacated(alive: &Path) {
     if let Some(found) = alive.symlink_metadata().ok().filter(|it| it.file_type().is_fifo()) {
         _ = fs::set_permissions(alive, fs::Permissions::from_mode(found.mode() | VACATED));
-    }
-}
-
-/// For a holder of a dead gate's device. It does nothing unless that gate is still mounted here.
-pub fn end_all_inside(mount_point: &Path, device: Device) -> io::Result<()> {
-    // To open it would make the holder look like one of those inside.
-    match device_of_folder(mount_point) == Some(device) && is_a_gate(device) {
-        true => finish(device, Stopped::default()).map(drop),
-        false => Ok(()),
     }
 }
 
@@ -73,19 +79,18 @@ fn await_holders(root: fs::File) -> bool {
 }
 
 /// Kills the readers that have inherited the device, with all that they have started. Whoever should have is dead, or stopped.
-fn end_heirs(root: &fs::File, device: Device, alive: &Path) -> io::Result<()> {
-    let Ok(alive) = alive.symlink_metadata() else { return Ok(()) };
-    let mut heirs = Stopped::default();
-    heirs.add_all(|process| lineage(process).any(|it| as_its_owner(&it, |it| has_inherited(it, &alive))))?;
-    // One who keeps the device and cannot be found must not hold up those whom others have killed.
-    heirs.add_all(cannot_die)?;
-    if heirs.is_empty() {
-        return Ok(());
-    }
+fn end_holders(root: &fs::File, holders: &Readers, is_stranded: impl Fn(&Path) -> bool) -> io::Result<()> {
+    let mut stopped = Stopped::default();
     // Their deaths may close the device.
-    let insiders = insiders(device);
-    heirs.add_all(|process| as_its_owner(process, &insiders))?;
-    if !heirs.kill_within(FOR_THEIR_CLIENTS) {
+    stopped.add_all(|it| holders.include(it) || is_stranded(it))?;
+    // One who keeps the device and cannot be found must not hold up those whom others have killed.
+    let all = fs::read_dir("/proc")?.flatten().map(|it| it.path());
+    let dying = Vec::from_iter(all.filter(|it| cannot_die(it)));
+    let are_stuck = || {
+        thread::sleep(FOR_THEIR_CLIENTS);
+        dying.iter().any(|it| cannot_die(it))
+    };
+    if !stopped.kill_within(FOR_THEIR_CLIENTS) || !dying.is_empty() && are_stuck() {
         // One whose call the gate had read cannot die until that fails. This fails it, and leaves the busy mount.
         _ = unmount(path_of(root), UnmountFlags::FORCE);
     }
@@ -98,26 +103,4 @@ fn is_a_gate((major, minor): Device) -> bool {
     String::from_utf8_lossy(&mounts)
         .lines()
         .any(|it| it.split(' ').nth(2) == Some(&device) && it.contains(&kind))
-}
-
-fn stop_all(device: Device, stopped: &mut Stopped) -> io::Result<()> {
-    let insiders = insiders(device);
-    stopped.add_all(|process| as_its_owner(process, &insiders))
-}
-
-fn finish(device: Device, mut stopped: Stopped) -> io::Result<Stopped> {
-    stop_all(device, &mut stopped)?;
-    if !stopped.is_empty() {
-        thread::sleep(FOR_THEIR_CLIENTS);
-    }
-    Ok(stopped)
-}
-
-/// Only its owner may list a process's descriptors.
-fn as_its_owner(process: &Path, test: impl Fn(&Path) -> bool) -> bool {
-    let Ok(descriptors) = process.join("fd").metadata() else { return false };
-    let user = setfsuid(descriptors.uid().into());
-    let passes = test(process);
-    setfsuid(user);
-    passes
 }

@@ -6,7 +6,6 @@ So whoever holds a copy can kill a dead gate's readers first. It follows the Rus
 import ctypes
 import fcntl
 import os
-import signal
 import subprocess
 import sys
 from contextlib import suppress
@@ -72,37 +71,3 @@ def _new_ring() -> int:
     if is_filtered and not subprocess.run([sys.executable, "-ISc", PROBE], capture_output=True).stdout:
         raise OSError
     return _call(IO_URING_SETUP, 1, (ctypes.c_uint32 * 30)(0, 0, SETUP_R_DISABLED))
-
-
-def end_all_inside(copy: str, devices: set[int]) -> None:
-    """Of a dead gate with late files. Its path may have been given to a process that is not ours."""
-    numbers = {f"{os.major(it)}:{os.minor(it)}".encode() for it in devices}
-
-    def was_given(process: Path) -> bool:
-        mounts = map(bytes.split, (process / "mountinfo").read_bytes().splitlines())
-        return any(it[2] in numbers and it[3] != b"/" for it in mounts)
-
-    def leads_there(link: Path) -> bool:
-        with suppress(OSError):
-            # By its name, since a call into the gate would wait for us.
-            return f"/gates/{copy}/" in f"{link.readlink()}/"
-        return False
-
-    # A bind that the whole machine sees says nothing about any one process.
-    binds_count, stopped, count = (
-        not any(was_given(Path("/proc", it)) for it in ["1", "self"]),
-        set[int](),
-        -1,
-    )
-    # All are stopped first, so that none can act on another's death.
-    while devices and count < (count := len(stopped)):
-        # One of our own threads may be waiting in there, and nobody else would let go of the device.
-        for process in set(Path("/proc").glob("[0-9]*")) - {Path("/proc/self").resolve()}:
-            with suppress(OSError):
-                links = [process / "cwd", *(process / "fd").iterdir()]
-                if any(map(leads_there, links)) or (binds_count and was_given(process)):
-                    os.kill(int(process.name), signal.SIGSTOP)
-                    stopped.add(int(process.name))
-    for pid in stopped:
-        with suppress(OSError):
-            os.kill(pid, signal.SIGKILL)

@@ -7,13 +7,14 @@ code may hold the interpreter's lock while it waits.
 import json
 import os
 import select
+import signal
 import stat
 import subprocess
 import sys
 import threading
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,10 +22,10 @@ from .. import _heirs
 from .._errors import Error
 from .._first_process import become_killable
 from .._gate import is_bypassed, may_wait_in
-from .._keeper_main import Heirs, kill
+from .._keeper_main import Heirs, is_our_proc, processes, prove, send
 from .._version import Version
 from .badge import CLOSED, Badge
-from .device import end_all_inside, let_go
+from .device import let_go
 
 LOOK_SECONDS = 0.1
 # The gate answers all but a late file's `open` in microseconds.
@@ -69,7 +70,7 @@ class Watcher:
         except IndexError:
             return
         badge.give_up(is_opener=os.getpid() == self._reader)
-        is_last = os.getpid() == self._reader and not _Readers(self._reader, self._name).forks()
+        is_last = os.getpid() == self._reader and not _Readers(self._reader, self._name).forks(processes())
         if is_last:
             self._process.kill()
             self._process.wait()
@@ -101,30 +102,31 @@ class _Readers:
     def all(self) -> set[int]:
         if time.monotonic() >= self._due or not (self._forks or self.has_opener()):
             # Twice, since a search misses a process that forks and exits meanwhile.
-            self._forks = self.forks() or self.forks()
+            self._forks = self.forks(processes()) or self.forks(processes())
             self._due = time.monotonic() + BETWEEN_SEARCHES_SECONDS
-        return {it for pid in self._forks + [self.opener] * self.has_opener() for it in _family(pid)}
+        return self._families(self._forks)
 
-    def forks(self) -> list[int]:
+    def _families(self, forks: list[int]) -> set[int]:
+        return {it for pid in forks + [self.opener] * self.has_opener() for it in _family(pid)}
+
+    def forks(self, among: Collection[int]) -> list[int]:
         found = []
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        for pid in among:
             with suppress(OSError):
                 if pid != self.opener and self._badge in Path(f"/proc/{pid}/maps").read_bytes():
                     found.append(pid)
         if self._heirs and os.pread(1, 1, 0) != CLOSED:
-            found += self._heirs.search([self.opener] * self.has_opener()) - {self.opener}
+            found += self._heirs.choose(among, [self.opener] * self.has_opener()) - {self.opener}
         return found
 
     def kill(self, cause: str) -> None:
-        self._due = 0
         words = f"chainload: killed process {self.opener} and its workers: {cause}\n".encode()
         # It comes first, since we end with a container's first process. A stalled log must not hold it up.
         with suppress(OSError):
             if select.select([], [2], [], 0)[1]:
                 os.write(2, words[: select.PIPE_BUF])
-        for pid in sorted(self.all(), reverse=True):
-            with suppress(OSError):
-                kill(pid)
+        for pid, born in sorted(prove(lambda among: self._families(self.forks(among))), reverse=True):
+            send(pid, born, signal.SIGKILL)
 
 
 def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *devices: str) -> None:
@@ -136,8 +138,6 @@ def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *d
     threading.Thread(target=_await_failure, args=[readers, version, failures], daemon=True).start()
     try:
         _watch_gate(readers, ref, copy, gate, failures)
-        if held and select.select([0], [], [], 0)[0] and not is_bypassed(0):
-            end_all_inside(copy, gate & _mounts_of(copy))
     finally:
         for device in held:
             let_go(device)
@@ -209,7 +209,7 @@ def _threads_in_fuse(pid: int) -> list[Path]:
 
 def _threads(pid: int) -> list[Path]:
     with suppress(OSError):
-        return list(Path(f"/proc/{pid}/task").iterdir())
+        return list(Path(f"/proc/{pid}/task").iterdir()) if is_our_proc() else []
     return []
 
 

@@ -56,6 +56,15 @@ impl Descendants {
         Ok(self.list()?.into_iter().map(|it| it.pid).collect())
     }
 
+    /// Whether one has become another user's, and so may be neither looked into nor killed.
+    pub fn include_a_stranger(&self) -> bool {
+        let is_hidden = |pid| {
+            fs::read_link(format!("/proc/{pid}/cwd"))
+                .is_err_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
+        };
+        self.pids().is_ok_and(|all| all.into_iter().any(is_hidden))
+    }
+
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
         self.list().map(|all| all.into_iter().for_each(|it| it.signal(signal)))
     }

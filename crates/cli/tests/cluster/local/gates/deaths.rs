@@ -52,7 +52,7 @@ fn run_fails_if_its_gate_is_unmounted_though_that_lives_on() -> Result<()> {
     for kind in KINDS {
         let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
         let (mut shell, gate) = (rig.early()?, rig.gate()?);
-        let _inside = fs::File::open(shell.ask("realpath $M")?)?;
+        let _inside = (shell.join()?, fs::File::open(shell.ask("realpath $M/config.json")?)?).1;
         shell.say("umount -lc $(realpath $M/..); test -f $M/late.bin; exit 0")?;
         assert_eq!(shell.run.exit_code()?, 1);
         end(&gate)?;
@@ -141,46 +141,6 @@ fn so_does_one_that_started_beside_a_half_dead_gate() -> Result<()> {
         await_outcome(waiter, &rig.host.path("absent"))?;
         signal(shell.run.0.id(), Signal::CONT)?;
         assert_eq!((shell.run.exit_code()?, rig.host.path("absent").exists()), (1, false), "{kind}");
-    }
-    Ok(())
-}
-
-#[test]
-fn with_no_agent_run_ends_an_outsider_in_a_dead_gate_before_its_call_fails() -> Result<()> {
-    for kind in KINDS {
-        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
-        let (mut shell, gate) = (rig.early()?, rig.gate()?);
-        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
-        outsider.ask(&format!("cd {}; echo", shell.ask("realpath $M")?))?;
-        rig.let_the_weights_go()?;
-        wait_until("the gate has stepped aside", || volumes::has_stepped_aside(gate[0]))?;
-        rig.agent = None;
-        outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
-        kill(&gate)?;
-        let end = outsider.lines.recv_timeout(Duration::from_secs(60));
-        assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected), "{kind}");
-        assert_eq!((&*shell.ask(SAME)?, shell.end()?), ("same", 0));
-    }
-    Ok(())
-}
-
-#[test]
-fn an_outsider_is_not_told_that_a_file_is_absent_once_run_has_been_killed() -> Result<()> {
-    for kind in KINDS {
-        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
-        let (mut shell, gate) = (rig.early()?, rig.gate()?);
-        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
-        outsider.ask(&format!("cd {}; echo", shell.ask("realpath $M")?))?;
-        assert_eq!(outsider.ask("echo *.bin")?, "late.bin");
-        let ours = [shell.run.0.id(), shell.ask("echo $PPID")?.parse()?, shell.ask("echo $$")?.parse()?];
-        ours.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
-        rig.agent = None;
-        // The last dies with its parent, so it goes first.
-        ours.into_iter().rev().try_for_each(|pid| signal(pid, Signal::KILL))?;
-        outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
-        kill(&gate)?;
-        let heard = outsider.lines.recv_timeout(Duration::from_secs(60));
-        chainload_abilities::known_bug("C8f", "absent", || assert!(heard.is_err(), "{kind}: {heard:?}"));
     }
     Ok(())
 }
@@ -333,22 +293,6 @@ fn a_gate_with_no_agent_goes_with_its_last_reader_or_with_its_tier() -> Result<(
     Ok(())
 }
 
-/// As an engine is that has released its lease.
-#[test]
-fn a_waiter_with_no_lease_gets_an_error_once_the_load_has_been_given_up() -> Result<()> {
-    for kind in KINDS {
-        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
-        let (mut shell, gate) = (rig.early()?, rig.gate()?);
-        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
-        let waiter = outsider.begin(&format!("cat {}/late.bin 2>/dev/null", shell.ask("echo $M")?))?;
-        shell.say("exit 3").and_then(|()| shell.end())?;
-        let code = outsider.ask(&format!("wait {waiter}; echo $?"));
-        assert_eq!(code.inspect_err(|_| _ = signal(waiter, Signal::KILL))?, "1", "{kind}");
-        end(&gate)?;
-    }
-    Ok(())
-}
-
 #[test]
 fn a_spread_version_that_is_pinned_keeps_its_path_with_no_lease_and_no_agent() -> Result<()> {
     let Some(mut rig) = Rig::new(&SPREAD)? else { return Ok(()) };
@@ -457,5 +401,38 @@ fn a_reader_that_works_in_its_whole_version_outlives_the_gate() -> Result<()> {
     let size = shell.ask("wc -c <late.bin").unwrap_or_default();
     let check = || assert_eq!(size, (4 * CHUNK).to_string(), "it has lost its files");
     chainload_abilities::known_bug("C9a", "it has lost its files", check);
+    Ok(())
+}
+
+/// Under binds each arrival makes the server walk its own mount. Here that walk's call has been read, and not answered.
+#[test]
+fn a_gate_that_is_killed_while_it_waits_for_itself_is_seen_to_have_died() -> Result<()> {
+    let Some(rig) = Rig::new(&["--gate=binds"])?.filter(|_| chainload_abilities::can_trace()) else {
+        return Ok(());
+    };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let threads = || fs::read_dir(format!("/proc/{}/task", gate[1])).unwrap().flatten().map(|it| it.path());
+    let read = |thread: &Path, name| fs::read_to_string(thread.join(name)).unwrap_or_default();
+    let answerer = threads().find(|it| read(it, "comm") == "fuser-0\n").context("no such thread")?;
+    let mut strace = Command::new("strace");
+    strace.args(["-o/dev/null", "-etrace=writev", "-einject=writev:delay_enter=100000000", "-p"]);
+    let strace = strace.arg(answerer.file_name().context("no name")?).stderr(Stdio::piped()).spawn()?;
+    let mut strace = Background(strace);
+    let mut said = BufReader::new(strace.0.stderr.take().context("it was piped")?).lines();
+    said.next().context("strace said nothing")??;
+    rig.let_the_weights_go()?;
+    let waits =
+        |it: &Path| ["fuse", "request_wait_answer"].iter().any(|name| read(it, "wchan").contains(name));
+    wait_until("it waits for itself", || {
+        read(&answerer, "stat").contains(") t ") && threads().any(|it| it != answerer && waits(&it))
+    })?;
+    gate.into_iter().try_for_each(|pid| signal(pid, Signal::KILL))?;
+    drop(strace);
+    let code = shell.run.exit_code();
+    // Or a failure would leave a process that nothing can kill.
+    mounts(&rig.host)
+        .iter()
+        .for_each(|it| _ = rustix::mount::unmount(it, rustix::mount::UnmountFlags::FORCE));
+    assert_eq!(code?, 1, "{}", rig.notes());
     Ok(())
 }

@@ -145,7 +145,6 @@ fn a_reader_that_lets_go_of_the_device_does_so_for_nobody_else() -> Result<()> {
     let waited =
         kill(&gate).and_then(|()| other.run.exit_code()).and_then(|_| await_outcome(waiter, &absent));
     [run, keeper].into_iter().try_for_each(|pid| signal(pid, Signal::CONT)).and(waited)?;
-    // The keeper holds the device until an agent has come, so one that is in a call can die only then.
     wait_until("both are killed, with no agent", || [waiter, asker].into_iter().all(is_killed))?;
     assert_eq!(shell.run.exit_code()?, 1);
     rig.start_agent().and_then(|()| are_gone(&[waiter, asker]))?;
@@ -153,21 +152,24 @@ fn a_reader_that_lets_go_of_the_device_does_so_for_nobody_else() -> Result<()> {
     Ok(())
 }
 
-/// Root's shell stands for a container that another user's `docker run` has asked for.
+/// As one is that `sudo` has started.
 #[test]
-fn an_outsider_that_run_may_not_kill_waits_in_a_dead_gate_until_an_agent_does() -> Result<()> {
+fn a_descendant_that_run_may_not_kill_waits_in_a_dead_gate_until_an_agent_does() -> Result<()> {
     for (is_whole, has_agent) in [(false, false), (false, true), (true, false), (true, true)] {
         let Some(mut rig) = open_to_all(KINDS[0])? else { return Ok(()) };
-        let (mut shell, gate) = (early_as(&AS_A_STRANGER, &rig)?, rig.gate()?);
+        let may_become_root =
+            [&AS_A_STRANGER[..4], &["--inh-caps=+setuid", "--ambient-caps=+setuid"]].concat();
+        let (mut shell, gate) = (early_as(&may_become_root, &rig)?, rig.gate()?);
         let (keeper, absent) = (shell.ask("echo $PPID")?.parse()?, rig.host.path("absent"));
-        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
-        outsider.ask(&format!("cd {}; echo", shell.ask("realpath $M")?))?;
+        let script = format!("echo $$; while set -- *.bin; [ $1 = late.bin ]; do :; done; true >{absent:?}");
+        let as_root = "exec 100<&- 101<&- 102<&-; cd $M; exec setpriv --reuid=0 sh -c \"$0\"";
+        shell.say(&format!("bash -c '{as_root}' '{script}' &"))?;
+        let roots = shell.hear()?.parse()?;
         if is_whole {
             rig.let_the_weights_go()?;
             wait_until("the gate has stepped aside", || volumes::has_stepped_aside(gate[0]))?;
         }
         rig.agent.take_if(|_| !has_agent);
-        outsider.say(&format!("while set -- *.bin; [ $1 = late.bin ]; do :; done; true >{absent:?}"))?;
         kill(&gate)?;
         if is_whole {
             assert_eq!((&*shell.ask(SAME)?, shell.end()?), ("same", 0));
@@ -175,11 +177,24 @@ fn an_outsider_that_run_may_not_kill_waits_in_a_dead_gate_until_an_agent_does() 
             assert_eq!(shell.run.exit_code()?, 1);
         }
         if !has_agent {
-            await_outcome(outsider.run.0.id(), &absent).and_then(|()| rig.start_agent())?;
+            await_outcome(roots, &absent).and_then(|()| rig.start_agent())?;
         }
-        are_gone(&[outsider.run.0.id(), keeper])?;
+        are_gone(&[roots, keeper])?;
         assert!(!absent.exists(), "whole: {is_whole}, with an agent: {has_agent}");
         rig.leaves_no_mount()?;
     }
+    Ok(())
+}
+
+#[test]
+fn another_users_readers_die_with_their_gate_though_there_is_no_agent() -> Result<()> {
+    let Some(mut rig) = open_to_all(KINDS[0])? else { return Ok(()) };
+    let (mut shell, gate) = (early_as(&AS_A_STRANGER, &rig)?, rig.gate()?);
+    let all = start_workers(&mut shell)?;
+    rig.agent = None;
+    kill(&gate)?;
+    assert_eq!(shell.run.exit_code()?, 1);
+    are_gone(&all)?;
+    assert!(!rig.host.path("open/absent").exists());
     Ok(())
 }

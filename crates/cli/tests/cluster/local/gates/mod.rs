@@ -2,6 +2,7 @@
 
 mod deaths;
 mod heirs;
+mod outsiders;
 mod parts;
 mod programs;
 mod room;
@@ -38,7 +39,11 @@ struct Rig {
     host: Host,
     model: String,
     flags: Vec<String>,
+    _bystander: Bystander,
 }
+
+/// A process that sees every mount of the test, and must come to no harm.
+struct Bystander(Shell);
 
 /// A shell under `run`, with the model in `$M` and its source in `$TRUTH`.
 struct Shell {
@@ -65,7 +70,7 @@ impl Rig {
             }
         });
         let flags = flags.iter().map(ToString::to_string).chain([store]).collect();
-        let mut rig = Self { agent: None, host, model, flags };
+        let mut rig = Self { agent: None, host, model, flags, _bystander: Bystander::after("true")? };
         rig.start_agent().map(|()| rig)
     }
 
@@ -129,7 +134,27 @@ impl Rig {
     }
 }
 
+impl Bystander {
+    fn after(script: &str) -> Result<Self> {
+        let mut shell = Shell::start(Command::new("sh"))?;
+        assert_eq!(shell.ask(&format!("{script} && echo up"))?, "up");
+        Ok(Self(shell))
+    }
+}
+
+impl Drop for Bystander {
+    fn drop(&mut self) {
+        assert!(thread::panicking() || self.0.ask("echo").is_ok(), "a bystander was stopped or killed");
+    }
+}
+
 impl Shell {
+    /// Makes the test, and all that it starts, readers of this shell's gate, for as long as the result is kept.
+    fn join(&mut self) -> Result<fs::File> {
+        let fifo = Path::new(&self.ask("realpath $M")?.replace("/gates/", "/")).with_file_name("gate-alive");
+        Ok(fs::File::open(fifo)?)
+    }
+
     fn start(mut run: Command) -> Result<Self> {
         let mut run = Background(run.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
         let (mut printed, (print, lines)) = (run.lines(), mpsc::channel());

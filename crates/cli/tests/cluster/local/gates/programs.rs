@@ -76,7 +76,7 @@ fn a_spread_version_is_one_folder_of_plain_files_whatever_their_paths() -> Resul
 fn a_mapping_is_the_tiers_own_pages() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let mut shell = rig.early()?;
-    let gated = shell.ask("realpath $M/config.json")?;
+    let (gated, _joined) = (shell.ask("realpath $M/config.json")?, shell.join()?);
     // SAFETY: the bytes are only compared.
     let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(&gated)?)? };
     assert!(gated.contains("/gates/"));
@@ -144,7 +144,7 @@ fn a_file_that_the_agent_has_replaced_opens_beside_the_old_one() -> Result<()> {
     for kind in KINDS {
         let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
         let mut shell = rig.early()?;
-        let gated = shell.ask("realpath $M/config.json")?;
+        let (gated, _joined) = (shell.ask("realpath $M/config.json")?, shell.join()?);
         let (_old, real) = (fs::File::open(&gated)?, gated.replace("/gates/", "/"));
         // The test plays the agent's part, with bytes that tell the two apart.
         rig.agent = None;

@@ -17,13 +17,14 @@ fn a_dead_gates_files_are_free_before_their_room_is_used_again() -> Result<()> {
         "for it in home/accel home/ram; do mkdir $it; mount -t tmpfs -o size=3300K,mode=755 tier $it; done";
     let agent = host.agent_after(tiers, &["--accel-dir=home/accel", "--accel-size=3MB"])?;
     let (model, other) = (host.publish("a", &[2_400_000; 2])?, host.publish("b", &[2_400_000; 2])?);
-    let rig = Rig { agent, host, model, flags: Vec::new() };
+    let rig = Rig { agent, host, model, flags: Vec::new(), _bystander: Bystander::after("true")? };
     let mut lease = rig.host.connect()?;
     let folder = lease.ask("load", &rig.model)?["path"].as_str().context("no path")?.to_owned();
     let mut visitor = Command::new("nsenter");
     visitor.args(["-m", "-t", &rig.agent.as_ref().unwrap().0.id().to_string(), "sh"]);
     let mut visitor = Shell::start(visitor)?;
-    assert_eq!(visitor.ask(&format!("cd {folder} && exec 3<0 4<1 && echo in"))?, "in");
+    let as_a_reader = r#"5<"$(pwd -P | sed 's|/gates/|/|; s|model$|gate-alive|')""#;
+    assert_eq!(visitor.ask(&format!("cd {folder} && exec 3<0 4<1 {as_a_reader} && echo in"))?, "in");
     kill(&rig.gate()?)?;
     drop(lease);
     let reply = rig.host.connect()?.ask("load", &other)?;

@@ -102,8 +102,8 @@ fn a_frozen_gate_that_has_stepped_aside_does_not_keep_a_rotten_file_in_its_place
 fn a_gate_that_was_given_up_as_frozen_is_cleared_away_once_it_has_died() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let mut first = rig.early()?;
-    let gated = first.ask("realpath $M")?;
-    let mut inside = Background(Command::new("sleep").arg("600").current_dir(&gated).spawn()?);
+    let (gated, joined) = (first.ask("realpath $M")?, first.join()?);
+    let mut inside = Background(Command::new("sleep").arg("600").current_dir(&gated).stdin(joined).spawn()?);
     let reader = Reader::new(&rig)?;
     wait_until("it has stepped aside", || first.ask(&format!("stat -fc %T {gated}/")).unwrap() == "tmpfs")?;
     first.end()?;

@@ -29,6 +29,10 @@ fn reader() -> Result<()> {
             .map(drop)
             .or_else(|_| fs::write("absent", ""))?);
     }
+    if habit == "has a child inside" {
+        let script = "echo inside; while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent";
+        Command::new("sh").args(["-c", script]).current_dir(version.path()).status()?;
+    }
     if habit == "reads by path" {
         return Ok(fs::read(version.path().join("late.bin")).map(drop)?);
     }
@@ -87,17 +91,15 @@ fn a_reader_ends_before_its_call_fails_in_a_dead_gate() -> Result<()> {
 }
 
 #[test]
-fn with_no_agent_it_ends_an_outsider_too() -> Result<()> {
+fn with_no_agent_it_ends_a_child_that_is_inside_and_nobody_else() -> Result<()> {
     let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
     let lease = early_lease(&rig)?;
-    let (_reader, gate) = (start_reader(&rig, "reads by path")?, rig.gate()?);
-    let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
-    outsider.ask(&format!("cd {}; echo", lease.path().display()))?;
+    let (mut reader, gate) = (start_reader(&rig, "has a child inside")?, rig.gate()?);
+    let _stranger = Bystander::after(&format!("cd {}", lease.path().display()))?;
+    assert_eq!(reader.hear()?, "inside");
     rig.agent = None;
-    outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
     kill(&gate)?;
-    let end = outsider.lines.recv_timeout(Duration::from_secs(60));
-    assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected));
+    assert_eq!(reader.lines.recv_timeout(Duration::from_secs(60)), Err(mpsc::RecvTimeoutError::Disconnected));
     Ok(())
 }
 

@@ -212,7 +212,7 @@ fn a_container_starts_early_only_if_the_gates_mounts_reach_it() -> Result<()> {
 }
 
 #[test]
-fn a_dead_gate_ends_the_daemons_and_containers_inside_it_and_nobody_else() -> Result<()> {
+fn a_dead_gate_ends_the_daemons_and_sandboxes_inside_it_and_nobody_else() -> Result<()> {
     for kind in KINDS.into_iter().filter(|_| chainload_abilities::has_fuse()) {
         let rig =
             Rig::on(Host::new()?.unprivileged()?, &[kind, "--gate-socket=gate.sock", "--socket-mode=666"])?;
@@ -225,12 +225,16 @@ fn a_dead_gate_ends_the_daemons_and_containers_inside_it_and_nobody_else() -> Re
             let mut shell = early_as_a_stranger(&rig)?;
             shell.say(&format!("{first}; exec 6<&0; setsid sh <&6 & exit")).map(|()| shell)
         };
-        // As under Docker, it is no descendant of any `run`.
+        // Each is a reader by a descriptor, and no descendant of any `run`.
+        let fifo = Path::new(&folder.replace("/gates/", "/")).with_file_name("gate-alive");
         let container = |propagation: &str| -> Result<Shell> {
             let mut shell = rig.host.program(None, "unshare");
             shell.args(["--mount", propagation, "sh"]).env("TRUTH", rig.host.path("store/m"));
             let mut shell = Shell::start(shell)?;
-            assert_eq!(shell.ask(&format!("M=volume; mount --bind {folder} $M && echo given"))?, "given");
+            assert_eq!(
+                shell.ask(&format!("M=volume; exec 8<{fifo:?}; mount --bind {folder} $M && echo given"))?,
+                "given"
+            );
             Ok(shell)
         };
         let mut daemons = [daemon("cd $M; echo")?, daemon("exec 7<$M; echo")?, daemon("echo")?];
@@ -242,7 +246,6 @@ fn a_dead_gate_ends_the_daemons_and_containers_inside_it_and_nobody_else() -> Re
             wait_until("`run` succeeds", || matches!(daemon.run.0.try_wait(), Ok(Some(it)) if it.success()))?;
             assert_eq!(daemon.ask(SAME)?, "same");
         }
-        let fifo = Path::new(&folder.replace("/gates/", "/")).with_file_name("gate-alive");
         wait_until("paths lead past the gate", || fifo.metadata().is_ok_and(|it| it.mode() & 0o100 != 0))?;
 
         let keeper = gate_under(pod.0.id()).context("no keeper")?;
@@ -335,4 +338,21 @@ fn the_service_keeps_root_from_an_unprivileged_agents_readers_and_lets_it_evict(
     host.load(&other)?;
     assert!(!file.exists());
     Ok(())
+}
+
+#[test]
+fn a_dead_gate_that_nobody_can_clear_away_makes_the_next_reader_wait_for_the_whole_version() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let rig = Rig::on(Host::new()?.unprivileged()?, &["--gate-socket=gate.sock"])?;
+    let (pod, mut first) = (service(&rig.host, AGENT_USER)?, rig.early()?);
+    let keeper = gate_under(pod.0.id()).context("no keeper")?;
+    let gate = [keeper, gate_under(keeper).context("no server")?];
+    drop(pod);
+    kill(&gate)?;
+    assert_eq!(first.run.exit_code()?, 1);
+    waits_for_the_whole_version(&rig, &[], "the gate has ended")?;
+    let _pod = service(&rig.host, AGENT_USER)?;
+    rig.leaves_no_mount()
 }

@@ -16,7 +16,7 @@ use chainload_client::{Check, Lease, device::SealedDevice};
 use chainload_paths::gate::{VACATED, device_of_folder};
 use rustix::process::geteuid;
 
-use crate::commands::run::supervisor::inherited::hand_down;
+use crate::commands::run::supervisor::{descendants::Descendants, inherited::hand_down};
 
 /// Dropping it lets go of the device for all three.
 pub struct Gate {
@@ -43,7 +43,7 @@ impl Gate {
         self.device.as_fd().as_raw_fd()
     }
 
-    /// With the mark by which the agent [finds those who have it](chainload_paths::gate::has_inherited).
+    /// With the mark by which the agent finds those who have it.
     pub fn hand_down(&self) -> io::Result<()> {
         hand_down(chainload_paths::gate::mark(&self.alive)?)?;
         hand_down(&self.device)
@@ -53,27 +53,13 @@ impl Gate {
         matches!((&self.alive).read(&mut [0]), Ok(0))
     }
 
-    /// Those that we may signal.
-    pub fn end_all_inside(&self) {
-        // A later gate unlinks this sign of life, and may get the same number.
-        if self.has_died() && self.alive.metadata().is_ok_and(|it| it.nlink() > 0) {
-            _ = chainload_gate::end_all_inside(&self.mount.0, self.mount.1);
-        }
-    }
-
-    /// Whether another user's process may be inside, which only an agent can end. Its calls must wait until then.
+    /// Whether a descendant that has gained privileges may be inside, which only an agent can end. Its calls must wait until then.
     pub fn awaits_an_agent(&self) -> bool {
         let is_unvisited = |it: fs::Metadata| it.nlink() > 0 && it.mode() & VACATED == 0;
         !geteuid().is_root()
             && self.has_died()
             && self.alive.metadata().is_ok_and(is_unvisited)
             && device_of_folder(&self.mount.0) == Some(self.mount.1)
-    }
-}
-
-/// The command may have given its folder to a process that it did not start, such as a container.
-impl Drop for Gate {
-    fn drop(&mut self) {
-        self.end_all_inside();
+            && Descendants::all().include_a_stranger()
     }
 }

@@ -195,8 +195,7 @@ impl Keeping {
             self.kill_at = Some(now + GRACE);
         }
         self.dead_gates.retain(Gate::awaits_an_agent);
-        self.dead_gates
-            .extend(dead_gates.into_iter().filter(Gate::awaits_an_agent).inspect(Gate::end_all_inside));
+        self.dead_gates.extend(dead_gates.into_iter().filter(Gate::awaits_an_agent));
         if self.stays_from.take_if(|it| *it <= now).is_some() {
             self.leases.iter().for_each(Kept::say_that_we_stay);
         }
