@@ -105,7 +105,9 @@ def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
         is_doomed = (victim, fatal_step) == ("run", "wait") and not killed.is_set()
         if engine.poll() == -signal.SIGKILL and victim == "run":
             engine = start()
-        leases = list(folder.parents[2].glob("*.*/lease"))
+        # A glob would follow the version's link, and so wait at the gate's entrance.
+        root = folder.parents[2]
+        leases = [it for name in os.listdir(root) if "." in name and (it := root / name / "lease").exists()]
         if not leases:
             return False
         # The gate takes whoever has this open for a reader. With no lock on it, it keeps nothing.
