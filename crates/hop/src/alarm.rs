@@ -49,15 +49,15 @@ impl Alarm {
         buffer: &mut [u8],
         due: usize,
     ) -> io::Result<Arrival> {
-        let before = from.unopened_bytes();
+        let before = from.taken_bytes();
         poll_fn(|context| {
             if let Poll::Ready(read) = pin!(from.read(buffer)).poll(context) {
                 return Poll::Ready(read.map(Arrival::Read));
             }
-            if let sealed @ 1.. = from.unopened_bytes() - before {
-                return Poll::Ready(Ok(Arrival::Sealed(sealed as u64)));
+            if let sealed @ 1.. = from.taken_bytes() - before {
+                return Poll::Ready(Ok(Arrival::Sealed(sealed)));
             }
-            self.set(from, due.saturating_sub(before).clamp(1, MOST_BYTES))?;
+            self.set(from, due.saturating_sub(from.unopened_bytes()).clamp(1, MOST_BYTES))?;
             Poll::Pending
         })
         .await

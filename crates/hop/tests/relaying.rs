@@ -1,14 +1,25 @@
 //! A chunk crosses two fast streams, with a relay between them.
 
-use std::{collections::HashSet, os::fd::AsFd};
+use std::{
+    collections::HashSet,
+    os::fd::AsFd,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use chainload_codec::synthetic::{Format, Weights};
 use chainload_hop::{Answered, Coding, Content, Decoder, Effort, Kept, PIECE_BYTES, Sender};
 use chainload_model::Digest;
 use chainload_wire::{Connection, Dialer, Listener, Security};
-use tokio::io::AsyncReadExt;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 
 const LEN: usize = 5 * PIECE_BYTES + 777;
+/// The link's record with a parcel's secret.
+const ANNOUNCEMENT_BYTES: usize = 4 + 32 + 16;
 
 /// The receiver's end, and the sender's.
 async fn stream(is_encrypted: bool) -> (Connection, Connection) {
@@ -20,6 +31,11 @@ async fn stream(is_encrypted: bool) -> (Connection, Connection) {
     near.lengthen_stride();
     far.lengthen_stride();
     (near, far)
+}
+
+/// For the bytes as they are on the wire.
+fn socket_of(end: &Connection) -> TcpStream {
+    TcpStream::from_std(end.tcp().as_fd().try_clone_to_owned().unwrap().into()).unwrap()
 }
 
 /// That of an agent with a follower.
@@ -92,13 +108,10 @@ async fn a_parcel_goes_on_only_over_an_encrypted_stream_and_pieces_over_any() {
 
 #[tokio::test]
 async fn a_relay_sends_the_ciphertext_that_came_and_a_second_sealing_shares_none_of_it() {
-    /// The link's record with the secret.
-    const ANNOUNCEMENT_BYTES: usize = 4 + 32 + 16;
     let (raw, sender) = (noise(), Sender::new(None, true, |_, _| {}));
     let overhear = async |coding| {
         let (near, mut far) = stream(true).await;
-        let tap = near.tcp().as_fd().try_clone_to_owned().unwrap();
-        let (mut tap, mut heard) = (tokio::net::TcpStream::from_std(tap.into()).unwrap(), Vec::new());
+        let (mut tap, mut heard) = (socket_of(&near), Vec::new());
         let send =
             async { (sender.answer((&mut far, true), Content::Read(&raw), None, coding).await, drop(far)).0 };
         let (answered, _) = tokio::try_join!(send, tap.read_to_end(&mut heard)).unwrap();
@@ -150,4 +163,39 @@ async fn a_packet_that_outlives_its_receipt_carries_nothing_clear() {
         leaks.extend(heard.windows(32).any(|it| clear.contains(it)).then_some(source));
     }
     assert!(leaks.is_empty(), "{leaks:?}");
+}
+
+/// A chunk's key often comes with the end of the chunk before it.
+#[tokio::test]
+async fn every_byte_is_counted_when_a_stream_pauses_after_a_key() {
+    const CHUNK_BYTES: usize = 1000;
+    const ANSWER_BYTES: usize = ANNOUNCEMENT_BYTES + 4 + CHUNK_BYTES + 16;
+    let (raw, sender) = (&noise()[..CHUNK_BYTES], Sender::new(None, true, |_, _| {}));
+    let (mut near, mut far) = stream(true).await;
+    let (mut tap, mut back, mut sent) = (socket_of(&near), socket_of(&far), [0; 2 * ANSWER_BYTES]);
+    for _ in 0..2 {
+        sender.answer((&mut far, true), Content::Read(raw), None, None).await.unwrap();
+    }
+    tap.read_exact(&mut sent).await.unwrap();
+    let (before, after) = sent.split_at(ANSWER_BYTES + ANNOUNCEMENT_BYTES);
+    back.write_all(before).await.unwrap();
+
+    let (mut decoder, mut from, arrived) = (Decoder::default(), near.split().0, Arc::default());
+    decoder.arrived = Some(Arc::clone(&arrived));
+    for is_paused in [false, true] {
+        let (mut got, mut filled) = ([0; CHUNK_BYTES], 0);
+        decoder.expect(CHUNK_BYTES as u32, false);
+        decoder.begin_keeping(&mut from, &Kept::default(), None).unwrap();
+        if is_paused {
+            filled +=
+                timeout(Duration::ZERO, decoder.read(&mut from, &mut got)).await.map_or(0, Result::unwrap);
+            back.write_all(after).await.unwrap();
+        }
+        while filled < CHUNK_BYTES {
+            filled += decoder.read(&mut from, &mut got[filled..]).await.unwrap();
+        }
+        decoder.end_keeping(&mut from).unwrap();
+        assert!(got == raw);
+    }
+    assert_eq!(arrived.load(Relaxed), 2 * CHUNK_BYTES as u64);
 }

@@ -49,6 +49,11 @@ impl ReadHalf<'_> {
     pub fn unopened_bytes(&self) -> usize {
         self.opener.as_ref().map_or(0, |opener| opener.unopened_bytes())
     }
+
+    /// All the encrypted bytes that have left the socket, opened or not.
+    pub fn taken_bytes(&self) -> u64 {
+        self.opener.as_ref().map_or(0, |opener| opener.taken_bytes)
+    }
 }
 
 impl AsyncRead for ReadHalf<'_> {

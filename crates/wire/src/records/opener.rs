@@ -28,6 +28,8 @@ pub(crate) struct Opener {
     opened: Range<usize>,
     /// Where the next record begins.
     next: usize,
+    /// From the socket, ever.
+    pub taken_bytes: u64,
     /// Whoever forges a record gets one try.
     is_broken: bool,
 }
@@ -44,7 +46,7 @@ impl Opener {
     /// `first` came with the end of the handshake.
     pub fn new(link: Cipher, first: Vec<u8>) -> Self {
         let (parcel, stride) = (Parcel::None, Stride::SHORT);
-        Self { link, parcel, stride, buffer: first, opened: 0..0, next: 0, is_broken: false }
+        Self { link, parcel, stride, buffer: first, opened: 0..0, next: 0, taken_bytes: 0, is_broken: false }
     }
 
     /// Those that have been taken from the socket.
@@ -171,6 +173,8 @@ impl Opener {
         self.buffer.drain(..self.next);
         (self.opened, self.next) = (0..0, 0);
         self.buffer.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.buffer.len()));
-        pin!(socket.read_buf(&mut self.buffer)).poll(cx)
+        let count = ready!(pin!(socket.read_buf(&mut self.buffer)).poll(cx))?;
+        self.taken_bytes += count as u64;
+        Poll::Ready(Ok(count))
     }
 }
