@@ -41,6 +41,7 @@ pub struct Index {
     changed: BTreeSet<Key>,
     /// For all versions together.
     budget: Budget,
+    /// It goes by the clock of our lines, which stands still while the agent is idle or paused.
     schedule: Schedule<Digest>,
     budgets: Vec<(Digest, Budget)>,
     is_due: bool,
@@ -89,7 +90,7 @@ impl Index {
         self.advance(now);
         match request {
             Request::Roll(ticket) => self.contacts[ticket.level as usize].subscribe(version, ticket),
-            Request::Budget(demand) => self.schedule.set_demand(version, demand, now),
+            Request::Budget(demand) => self.schedule.set_demand(version, demand, self.lines.now),
         }
         self.is_due = true;
     }

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::*;
-use crate::{Node, Ticket, talk::Answer};
+use crate::{Demand, Node, Ticket, talk::Answer};
 
 /// Agent 0 is a domain by itself. Agent 1 holds the seat of the other, in which 2 is its mate.
 struct Fleet {
@@ -130,4 +130,30 @@ fn every_line_is_closed_some_time_after_the_last_version() {
     fleet.indexes[0].forget(version(0));
     fleet.run(620);
     assert!(fleet.indexes.iter().all(Index::is_idle));
+}
+
+/// How long the last of four versions waits for its turn at the only reader, which the others keep busy.
+fn wait_for_a_turn(idle_for: Time) -> Time {
+    let mut index = Index::new(addr(0), Budget { readers: 1, bytes_per_second: None }, Time::ZERO);
+    let demand = Demand { servers: 1, left_bytes: 1 << 40, readers: 1, reading: 1, ..Demand::default() };
+    let mut ticks = (0..2000).map(|tick| Node::TICK * tick);
+    let has_turn = |waited: &Time| {
+        let now = idle_for + *waited;
+        for number in 0..4 {
+            let demand = Demand { reading: u32::from(number < 3), ..demand };
+            index.handle_request(now, version(number), Request::Budget(Some(demand)));
+        }
+        index.handle(now, Event::Tick);
+        while index.poll_action().is_some() {}
+        let is_given = |answer: &Event| matches!(answer, Event::Budget(share) if share.readers > 0);
+        index.take_answers().iter().any(|(to, answer)| *to == version(3) && is_given(answer))
+    };
+    ticks.find(has_turn).expect("it never has a turn")
+}
+
+#[test]
+fn a_version_waits_no_longer_for_a_coordinator_that_was_once_idle() {
+    let fresh = wait_for_a_turn(Time::ZERO);
+    assert!(Time::ZERO < fresh && fresh <= Time::from_secs(9), "{fresh:?}");
+    assert_eq!(wait_for_a_turn(Time::from_secs(80)), fresh);
 }
