@@ -4,9 +4,9 @@ use crate::WireError;
 
 /// Raise this when any message between agents changes its meaning or its encoding, once for each release.
 /// There is no 11: an agent of version 10 would take that for one that it speaks, and blame the secret when it was refused.
-pub const PROTOCOL_VERSION: u16 = 12;
+pub const PROTOCOL_VERSION: u16 = 13;
 
-/// A greeting says 1200 for 12. Versions before 9 said their bare numbers.
+/// A greeting says 1300 for 13. Versions before 9 said their bare numbers.
 const SCALE: u16 = 100;
 
 pub(crate) const ENCODED: [u8; 2] = (PROTOCOL_VERSION * SCALE).to_be_bytes();

@@ -17,6 +17,8 @@ pub struct Report {
     pub rereads: u64,
     /// For chunks, to storage.
     pub requests: u64,
+    /// The same for manifests.
+    pub manifest_reads: u64,
     /// The most hosts that were reading chunks from storage at once.
     pub peak_readers: usize,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.

@@ -98,7 +98,11 @@ impl ManifestFetcher {
         self.fallback = now + if is_permanent { PATIENCE } else { IDLE_BEAT };
     }
 
-    pub fn tick(&mut self, lines: &mut Lines) {
+    /// Until the registry has answered, nobody could have sent us to a peer. It is waited for only so long.
+    pub fn tick(&mut self, knows_peers: bool, lines: &mut Lines) {
+        if !knows_peers {
+            return (self.fallback, self.deadline) = (lines.now + PATIENCE, lines.now + PATIENCE * 2);
+        }
         let turn = if lines.is_large_fleet { crate::lot(lines.me, 0) % 1000 } else { 0 };
         if self.fallback.min(self.deadline) + STAGGER.mul_f64((turn as f64 / 1000.0).cbrt()) <= lines.now {
             self.fetch(Source::Storage, lines);

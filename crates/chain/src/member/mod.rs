@@ -219,6 +219,9 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
+        if outcome == Outcome::Landed && !matches!(source, Source::Peer(_)) {
+            self.follower.news.read_bytes += u64::from(load.needs.manifest.chunk(chunk).len);
+        }
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
@@ -383,7 +386,7 @@ impl Member {
         let others = known.into_iter().flat_map(|it| it.members.iter().chain(&it.seats)).copied();
         self.gauge.tick(others.filter(|&addr| addr != me && Some(addr) != holder), lines);
         if self.want == Want::Manifest {
-            self.manifest_fetcher.tick(lines);
+            self.manifest_fetcher.tick(directory.is_some(), lines);
         }
 
         if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {

@@ -73,6 +73,7 @@ impl DomainPlanner {
         let mut has_returned = false;
         if let Message::Report(report) = &message {
             has_returned = !report.returned.is_empty();
+            self.follower.news.read_bytes = self.follower.news.read_bytes.saturating_add(report.read_bytes);
             // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
             // these from us since it answered the last one.
             self.credit(report.lost.clone());

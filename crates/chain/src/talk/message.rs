@@ -283,6 +283,8 @@ pub struct Report {
     pub late: ChunkSet,
     /// Chunks that an idle member would read for another domain.
     pub errands: ChunkSet,
+    /// Bytes that have come from storage, through lenders too. Planners may not have the manifest to count them by.
+    pub read_bytes: u64,
     /// What a whole chunk from storage has lately taken it. Every report says so, and it is no news by itself.
     pub pace_ms: Option<u32>,
     /// It has now answered this many more censuses.

@@ -189,6 +189,7 @@ impl<'a> World<'a> {
     }
 
     pub(super) fn fetch_manifest(&mut self, host: HostId, model: ModelId, source: Source) {
+        self.report.manifest_reads += u64::from(source == Source::Storage);
         let number = self.add_stream(host, model, source);
         let streams =
             &mut self.transfer(host, model).manifest_streams[usize::from(source == Source::Storage)];

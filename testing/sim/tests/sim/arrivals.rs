@@ -1,8 +1,8 @@
 //! Loads that start one after another. Each should take about one floor from its own start.
 
-use chainload_sim::{Model, Scenario, Step, Who};
+use chainload_sim::{Fault, Model, Scenario, Step, Who};
 
-use crate::{load, play, racks};
+use crate::{LOAD_ALL, for_seconds, load, play, racks};
 
 /// Every host starts within this many floors. A floor is 16 s, and a chunk takes a link 25 ms.
 fn trickling(sizes: &[usize], floors: f64) -> Scenario {
@@ -31,4 +31,15 @@ fn a_rack_that_is_still_feeding_latecomers_exports_from_its_tail() {
     scenario.fleet.storage_per_node = scenario.fleet.link;
     let floors = slowest(scenario);
     assert!(floors < 1.25, "{floors}");
+}
+
+#[test]
+fn blank_agents_whose_registry_is_late_read_no_more_manifests() {
+    let reads = |late_seconds| {
+        let mut scenario = racks(&[4; 6]).at(0.0, for_seconds(late_seconds, Who::All, Fault::NoEtcd));
+        scenario.fleet.cold_agents = true;
+        play(scenario.at(0.01, LOAD_ALL)).iter().map(|it| it.manifest_reads).max().unwrap()
+    };
+    let prompt = reads(0.001);
+    assert!(prompt < 24 && reads(6.0) <= prompt && reads(20.0) <= prompt, "{prompt}, {}", reads(20.0));
 }

@@ -130,3 +130,14 @@ fn a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults() 
         _ = run(&scenario, false).inspect_err(|breach| panic!("{breach}"));
     });
 }
+
+#[test]
+fn small_files_count_against_the_cap_at_their_own_size() {
+    let model = Model { bytes: 100_000_000, files: 6, chunk_bytes: 1_000_000 };
+    let mut scenario = Scenario { models: vec![model], skewed_files: true, ..racks(&[1]) };
+    scenario.fleet.max_storage_rate = Some(1_000_000);
+    for report in play(scenario.at(0.0, LOAD_ALL).with_adapter(10.0, 0, 100_000)) {
+        let adapter = report.waits.iter().find(|it| it.model == 1).unwrap();
+        assert!(adapter.took.as_secs_f64() < 3.0, "{report}");
+    }
+}

@@ -98,7 +98,7 @@ impl Share {
         let demand = Demand {
             servers,
             left_bytes: u64::from(left) * chunk_bytes,
-            read_bytes: roster.grants.landed * chunk_bytes,
+            read_bytes: roster.read_bytes,
             readers: readers.min(left).min(self.whole.readers),
             is_brief: roster.wanted.len(roster.chunk_count().unwrap_or(0)) <= BRIEF_CHUNKS,
             // A read counts even if it is no longer waited for, or an earlier planner granted it.
