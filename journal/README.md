@@ -42,6 +42,7 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Speed
 
+- [where-the-time-goes](where-the-time-goes.md): The main job beside its limit. 400 machines wait, and one server at full rate is short of CPU.
 - [coding](coding.md): We wrote our own codec for weights.
 - [hop-sealed-once](hop-sealed-once.md): A relay sends on the ciphertext that it received.
 - [several-links](several-links.md): Chunks spread over several network cards, and two sockets.
