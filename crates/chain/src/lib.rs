@@ -32,7 +32,7 @@ pub use index::Index;
 pub use mates::Mates;
 pub use node::Node;
 pub use part::Part;
-pub use proof::{Cause, Proof};
+pub use proof::{Cause, Proof, is_long_overdue};
 pub use source::{Source, Want};
 pub use status::{Status, UpstreamStatus};
 pub use talk::{Command, ConnId, FollowerState, Message, Report, Roll, Standing, Ticket};

@@ -330,6 +330,11 @@ impl Head {
         self.channels.values().any(|channel| channel.paid_until(self.cap()) > now)
     }
 
+    /// Whether reads of that source have been under a cap. The last of them may land after its permit has ended.
+    pub fn has_paid(&self, source: Source) -> bool {
+        self.channels.get(&source).is_some_and(|channel| channel.owed.1 > 0)
+    }
+
     /// Since the last good read on our own link. Permits follow this, so it must not follow them.
     pub fn own_failures(&self) -> u32 {
         self.channels[&Source::Storage].backoff.failures()

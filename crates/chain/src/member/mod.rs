@@ -219,8 +219,8 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
-        if outcome == Outcome::Landed && !matches!(source, Source::Peer(_)) {
-            self.follower.news.read_bytes += u64::from(load.needs.manifest.chunk(chunk).len);
+        if outcome == Outcome::Landed && load.head.has_paid(source) {
+            self.follower.capped_bytes += u64::from(load.needs.manifest.chunk(chunk).len);
         }
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);

@@ -73,7 +73,6 @@ impl DomainPlanner {
         let mut has_returned = false;
         if let Message::Report(report) = &message {
             has_returned = !report.returned.is_empty();
-            self.follower.news.read_bytes = self.follower.news.read_bytes.saturating_add(report.read_bytes);
             // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
             // these from us since it answered the last one.
             self.credit(report.lost.clone());
@@ -87,6 +86,8 @@ impl DomainPlanner {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
+        self.follower.capped_bytes =
+            self.follower.capped_bytes.saturating_add(mem::take(&mut self.roster.capped_bytes));
         self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
         if has_returned && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.

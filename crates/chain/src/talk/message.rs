@@ -70,6 +70,8 @@ pub enum Message {
         spent: ChunkSet,
     },
     Report(Box<Report>),
+    /// Ahead of a report: so many more bytes have been read under a cap. Planners may have no manifest to count them by.
+    Capped(u64),
     /// From a follower that has found another planner. The line stays open, and once this is echoed it may join again.
     Leave,
     Command(Command),
@@ -283,8 +285,6 @@ pub struct Report {
     pub late: ChunkSet,
     /// Chunks that an idle member would read for another domain.
     pub errands: ChunkSet,
-    /// Bytes that have come from storage, through lenders too. Planners may not have the manifest to count them by.
-    pub read_bytes: u64,
     /// What a whole chunk from storage has lately taken it. Every report says so, and it is no news by itself.
     pub pace_ms: Option<u32>,
     /// It has now answered this many more censuses.

@@ -98,7 +98,11 @@ impl Share {
         let demand = Demand {
             servers,
             left_bytes: u64::from(left) * chunk_bytes,
-            read_bytes: roster.read_bytes,
+            // The mean chunk is near enough to rank versions by, but a cap is a promise.
+            read_bytes: match self.whole.bytes_per_second {
+                Some(_) => roster.capped_bytes,
+                None => roster.grants.landed * chunk_bytes,
+            },
             readers: readers.min(left).min(self.whole.readers),
             is_brief: roster.wanted.len(roster.chunk_count().unwrap_or(0)) <= BRIEF_CHUNKS,
             // A read counts even if it is no longer waited for, or an earlier planner granted it.

@@ -25,6 +25,8 @@ pub struct GrantTable {
     pub slices: Vec<Part>,
     /// Only a domain's is consulted.
     pub account: Account,
+    /// How many granted chunks have landed.
+    pub landed: u64,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -160,7 +162,8 @@ impl GrantTable {
     /// Returns how many chunks went back to the pool at our request.
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
-        reader.landed += reader.granted.intersection_len(landed) as f64;
+        let count = reader.granted.intersection_len(landed);
+        (reader.landed, self.landed) = (reader.landed + count as f64, self.landed + count);
         self.account.handle_used(&reader.granted.common(landed));
         self.account.handle_used(&reader.forgone.common(landed));
         reader.granted.remove_all(landed);

@@ -68,8 +68,8 @@ pub struct Roster {
     /// From this node's own manifest, which no follower's word can outweigh.
     pub true_count: Option<u32>,
     pub grants: GrantTable,
-    /// What followers have reported reading from storage.
-    pub read_bytes: u64,
+    /// What followers have read under a cap. A domain's planner takes it, to pass it on.
+    pub capped_bytes: u64,
     /// Reads that followers have called late, until the planner takes them.
     pub late: Vec<(Addr, ChunkSet)>,
     pub roll_call: RollCall,
@@ -199,6 +199,7 @@ impl Roster {
                 return Some(addr);
             }
             Message::Report(report) => self.handle_report(conn, *report, lines),
+            Message::Capped(bytes) => self.capped_bytes = self.capped_bytes.saturating_add(bytes),
             Message::Present(_) => self.roll_call.handle_answer(conn, true),
             Message::Leave => {
                 self.handle_closed(conn);
@@ -404,7 +405,6 @@ impl Roster {
             self.grants.account.handle_report(&report, lines);
             self.dropped_at = (!report.lost.is_empty()).then_some(lines.now).or(self.dropped_at);
         }
-        self.read_bytes = self.read_bytes.saturating_add(report.read_bytes);
         entry.pace = report.pace_ms.map(|it| crate::ms(it.into()));
         if !report.late.is_empty() {
             self.late.push((entry.addr, report.late.common(&self.grants.granted_to(entry.addr))));
