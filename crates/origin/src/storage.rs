@@ -8,7 +8,12 @@ use chainload_store::{Store, StoreError};
 use chainload_traffic::NodeTraffic;
 use chainload_transport::{Caller, Codings};
 
-use crate::{lending::precheck, retired::Retired, trouble::Troubles, verified_names::VerifiedNames};
+use crate::{
+    lending::{precheck, stalled::StalledLenders},
+    retired::Retired,
+    trouble::Troubles,
+    verified_names::VerifiedNames,
+};
 
 pub struct Storage {
     pub store: Store,
@@ -20,6 +25,7 @@ pub struct Storage {
     pub(crate) traffic: Arc<NodeTraffic>,
     pub(crate) codings: Arc<Codings>,
     pub(crate) buffers: Buffers,
+    pub(crate) stalled_lenders: StalledLenders,
 }
 
 impl Storage {
@@ -34,6 +40,7 @@ impl Storage {
             troubles: Troubles::new(store.to_string(), traffic.counters.clone()),
             store: store.with_open_patience(precheck::PATIENCE),
             retired: Retired::default(),
+            stalled_lenders: StalledLenders::default(),
             buffers: cache.buffers().clone(),
             names: VerifiedNames::new(cache),
             caller,

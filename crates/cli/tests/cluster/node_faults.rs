@@ -113,6 +113,23 @@ fn an_idle_mate_that_loses_large_packets_is_not_waited_for() -> Result<()> {
 }
 
 #[test]
+fn a_lender_that_loses_large_packets_is_not_asked_again_by_later_loads() -> Result<()> {
+    const LENDER: NodeId = 1;
+    let cluster = Cluster::start(spec(&[2]))?;
+    let _strike = cluster.strike(Fault::LoseBulk, &[LENDER])?;
+    let mut rounds = 0..20;
+    let mut is_asked = || -> Result<bool> {
+        let round = rounds.next().expect("it is never asked");
+        let model = cluster.publish(&format!("m{round}"), Shape::of(4_000_000 + round * 1000))?;
+        cluster.load(0, &model)?.served()?;
+        Ok(cluster.reads(&model).bytes_by(LENDER) > 0)
+    };
+    while !is_asked()? {}
+    assert!(!is_asked()? && !is_asked()?, "it was asked again");
+    Ok(())
+}
+
+#[test]
 fn a_frozen_head_is_bypassed() -> Result<()> {
     survive(Fault::Freeze, head)
 }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Node, Source};
+use chainload_chain::{Node, Source, is_long_overdue};
 use chainload_hop::Decoder;
 use chainload_model::{ChunkId, MAX_CHUNKS, Manifest, ModelRef};
 use chainload_traffic::Count;
@@ -29,8 +29,6 @@ use crate::{
 
 const BETWEEN_INQUIRIES: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
-/// Several round trips, and a twentieth of the 5 s after which a transfer may be given up.
-const PROMPT_CALL: Duration = Duration::from_millis(250);
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
 
@@ -46,13 +44,16 @@ impl Lenders {
         job: &mut Job,
         storage: &Arc<Storage>,
     ) -> io::Result<()> {
+        let is_patient = storage.troubles.storage_for(model.digest).is_some();
+        if !is_patient && storage.stalled_lenders.contains(lender) {
+            return Err(io::Error::other("its last chunk never came"));
+        }
         let (room, mut connection) = match self.take_idle(lender) {
             Some(idle) => idle,
             None => (storage.caller.room_for_stream(1)?, storage.caller.call(lender, &Hello::Lend).await?),
         };
         let takes_coding = storage.codings.is_on;
         let is_background = storage.traffic.background.contains(model.digest);
-        let is_patient = storage.troubles.storage_for(model.digest).is_some();
         let errand = Errand {
             model: model.clone(),
             id: job.id,
@@ -97,7 +98,7 @@ async fn report_lack(lender: SocketAddr, model: ModelRef, storage: Arc<Storage>)
 
 /// Many lenders share our link, and TCP can back off for seconds after losses there. To give up would
 /// be to read the chunk twice, so a stall is waited out for as long as the lender takes calls. But if no byte
-/// of the chunk ever comes on a path with no queue, that path drops large packets.
+/// of the chunk has come in the time of twenty calls, no queue explains it: that path drops large packets.
 async fn receive(
     connection: &mut Connection,
     lender: SocketAddr,
@@ -106,6 +107,7 @@ async fn receive(
     storage: &Storage,
 ) -> io::Result<()> {
     let (mut reader, mut decoder, mut stalls) = (connection.split().0, Decoder::default(), 0);
+    let (announced, mut quickest_call) = (Instant::now(), Duration::MAX);
     decoder.expect(job.chunk.len, is_coded);
     while let Err(error) = job.receive_patiently(began, &mut reader, &mut decoder).await {
         stalls += 1;
@@ -114,12 +116,18 @@ async fn receive(
         }
         let called = Instant::now();
         storage.caller.call(lender, &Hello::Lend).await?;
-        if stalls > 1 && decoder.wire_bytes() == 0 && called.elapsed() < PROMPT_CALL {
-            return Err(error);
+        // A queue holds up every call, and a busy processor only some.
+        quickest_call = quickest_call.min(called.elapsed());
+        if decoder.wire_bytes() == 0 {
+            storage.stalled_lenders.handle_stalled(lender);
+            if is_long_overdue(announced.elapsed(), quickest_call) {
+                return Err(error);
+            }
         }
         tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
         began = Instant::now();
     }
+    storage.stalled_lenders.handle_received(lender);
     storage.traffic.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
     decoder.finish(&reader)
 }

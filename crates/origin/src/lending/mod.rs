@@ -10,6 +10,7 @@ mod lender;
 mod manifests;
 pub(crate) mod precheck;
 mod sole_version;
+pub(crate) mod stalled;
 
 pub use errand::Reply;
 pub use host::Host;

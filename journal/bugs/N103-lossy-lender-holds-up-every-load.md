@@ -1,0 +1,16 @@
+# N103. A lender that loses large packets holds up every load, and on a busy machine for 16 s or more
+Status: fixed
+
+**Found by** `an_idle_mate_that_loses_large_packets_is_not_waited_for`, which now and then failed beside other work, with loads of 14.5, 16.7 and 22 s against 13.
+
+**Cause.** There were two, both found by reading against those times.
+
+- A borrower gave a read up after two stalls only if its latest call to the lender took under 250 ms. On a busy machine a call can take longer, and it then waited out all five stalls, which is 16 s.
+- Nothing remembered the failure. The same load could give that lender another read, which makes 22 s, and each later load lost 6 s again. So the test drew 144 times, and ran for four of the five minutes that it may.
+
+**Fix.** A read is given up once no byte has come in 5 s and in twenty times the *quickest* call, which is promise 5's own rule: a queue holds up every call, and a busy processor only some.
+A lender whose chunk has stalled with no byte gets no reads for ten minutes, or until a chunk of it comes, unless our own storage fails us.
+
+**Test.** `a_lender_that_loses_large_packets_is_not_asked_again_by_later_loads` failed without the fix. The older test is unchanged.
+
+**Cost.** A lender that lost one chunk's first packets, and whose read was then cancelled, goes unused by that agent for ten minutes.
