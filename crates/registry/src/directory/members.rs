@@ -113,7 +113,9 @@ impl<'a> Look<'a> {
     }
 
     pub fn roster(&self) -> io::Result<Roster> {
-        let mut roster = Roster::default();
+        let alarm = self.check_room().err();
+        let alarm = alarm.map(|it| format!("agents cannot register in {}: {it}", self.root.display()));
+        let mut roster = Roster { alarm, ..Roster::default() };
         for domain in paths_in(&self.root.join("members"))? {
             roster.registered.extend(self.living(&domain, usize::MAX)?);
         }
@@ -128,6 +130,14 @@ impl<'a> Look<'a> {
             roster.absent.push(peer);
         }
         Ok(roster)
+    }
+
+    /// Whether a new agent could write its entry, its mark, its seat and its domain's folder.
+    fn check_room(&self) -> io::Result<()> {
+        let (draft, mut probe) = new_draft(&self.root.join("members"))?;
+        let written = probe.write_all(&[b' '; 16 << 10]);
+        drop(probe);
+        written.and(fs::remove_file(draft))
     }
 
     /// Takes the number after the last. No lock is held across the steps, so a process that is

@@ -56,7 +56,8 @@ pub struct Directory {
         (mpsc::UnboundedSender<oneshot::Sender<()>>, Mutex<mpsc::UnboundedReceiver<oneshot::Sender<()>>>),
 }
 
-type Job = Box<dyn FnOnce(&Path) + Send>;
+/// It is given the folder, once that has been made and has proved safe.
+type Job = Box<dyn FnOnce(io::Result<&Path>) + Send>;
 
 /// What one poll hands to the next.
 #[derive(Default)]
@@ -67,37 +68,34 @@ struct Poller {
 }
 
 impl Directory {
-    /// If the folder hangs, this returns without it. It is then used only once it has proved safe.
+    /// Fails only for a folder that is seen to be unsafe. One that hangs or gives errors is a registry that is down.
     pub fn open(root: PathBuf) -> Result<Self, RegistryError> {
         let (reader, mut jobs) = mpsc::unbounded_channel::<Job>();
         let (refresh, refreshes) = mpsc::unbounded_channel();
         let directory = Self { root: root.clone(), reader, refreshes: (refresh, refreshes.into()) };
-        let (tell, made) = std::sync::mpsc::channel();
+        let (tell, told) = std::sync::mpsc::channel();
         let read = move || {
-            let mut has_warned = false;
-            while let Err(error) = make(&root) {
-                if let Err(late) = tell.send(error)
-                    && !std::mem::replace(&mut has_warned, true)
-                {
-                    tracing::warn!(error = %late.0, "cannot use {} (--registry-dir)", root.display());
-                }
-                thread::sleep(POLL * 10);
-                if jobs.is_closed() {
-                    return;
-                }
+            // Any other error is the kernel's.
+            _ = tell.send(make(&root).err().filter(|it| it.raw_os_error().is_none()));
+            let mut is_made = false;
+            while let Some(job) = jobs.blocking_recv() {
+                let made = if is_made { Ok(()) } else { make(&root) };
+                is_made = made.is_ok();
+                job(made.map(|()| &*root));
             }
-            drop(tell);
-            std::iter::from_fn(|| jobs.blocking_recv()).for_each(|job| job(&root));
         };
         thread::Builder::new()
             .name("registry".into())
             .spawn(read)
-            .and_then(|_| made.recv_timeout(HANG).map_or(Ok(()), Err))
+            .and_then(|_| told.recv_timeout(HANG).ok().flatten().map_or(Ok(()), Err))
             .map_err(|cause| directory.error(cause))?;
         Ok(directory)
     }
 
-    async fn on_reader<T: Send + 'static>(&self, job: impl FnOnce(&Path) -> T + Send + 'static) -> T {
+    async fn on_reader<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(io::Result<&Path>) -> T + Send + 'static,
+    ) -> T {
         let (answer, answered) = oneshot::channel();
         _ = self.reader.send(Box::new(move |root| {
             if !answer.is_closed() {
@@ -111,7 +109,8 @@ impl Directory {
         &self,
         job: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, RegistryError> {
-        let outcome = timeout(HANG, self.on_reader(job)).await.unwrap_or_else(|late| Err(late.into()));
+        let outcome =
+            timeout(HANG, self.on_reader(|root| job(root?))).await.unwrap_or_else(|late| Err(late.into()));
         outcome.map_err(|cause| self.error(cause))
     }
 
@@ -155,7 +154,8 @@ impl Driver for Directory {
                 POLL
             };
             let (me, teller) = (me.clone(), reporter.clone());
-            let mut polling = pin!(self.on_reader(move |root| (poller.poll(root, &me, &teller), poller)));
+            let mut polling =
+                pin!(self.on_reader(move |root| (root.and_then(|it| poller.poll(it, &me, &teller)), poller)));
             let outcome;
             (outcome, poller) = loop {
                 match timeout(HANG, &mut polling).await {

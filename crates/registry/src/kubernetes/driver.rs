@@ -4,8 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use k8s_openapi::api::core::v1::ConfigMap;
-use kube::api::{DeleteParams, PostParams};
+use k8s_openapi::{
+    api::{coordination::v1::Lease, core::v1::ConfigMap},
+    apimachinery::pkg::apis::meta::v1::MicroTime,
+    jiff::Timestamp,
+};
+use kube::api::{DeleteParams, Patch, PatchParams, PostParams};
+use serde_json::json;
 
 use super::{EVERYONE, Kubernetes, RECORD, Result, ask, entry, hash, session, stored_in};
 use crate::{
@@ -29,12 +34,14 @@ impl Driver for Kubernetes {
     }
 
     async fn roster(&self, _: &Reporter) -> Result<Roster> {
-        let (maps, leases) = self.list_fleet().await?;
+        let (listed, may_write) = tokio::join!(self.list_fleet(), self.check_may_write());
+        let alarm = may_write.err().map(|it| format!("agents may be unable to register, since {it}"));
+        let (maps, leases) = listed?;
         let mut entries = Vec::from_iter(maps.iter().filter_map(entry::Entry::of));
         entries.sort();
         let labels: std::collections::HashMap<_, _> = leases.iter().filter_map(entry::card_in).collect();
         let (registered, absent) = (entries.into_iter().map(|it| it.peer).collect(), labels.keys().cloned());
-        Ok(Roster { registered, absent: absent.collect(), labels, ..Roster::default() })
+        Ok(Roster { registered, absent: absent.collect(), labels, alarm, cut: None })
     }
 
     async fn read(&self) -> Result<Stored> {
@@ -65,10 +72,19 @@ impl Driver for Kubernetes {
         }
     }
 
+    /// As a new agent would. A dry run meets roles, quotas and webhooks, but only a real write reaches the server's storage.
     async fn check_may_write(&self) -> Result<()> {
-        let params = PostParams { dry_run: true, ..Default::default() };
-        let probe = self.map(&self.name("probe"), EVERYONE, "", String::new());
-        ask(self.maps.create(&params, &probe)).await.map(drop)
+        let (dry, name) = (PostParams { dry_run: true, ..Default::default() }, self.name("probe"));
+        let entry = self.map(&name, EVERYONE, "", String::new());
+        let heartbeat = Lease { metadata: self.metadata(&name, None), spec: None };
+        let renewal = Patch::Merge(json!({"spec": {"renewTime": MicroTime(Timestamp::now())}}));
+        let real = PatchParams::default();
+        let (entry, heartbeat, renewal) = tokio::join!(
+            ask(self.maps.create(&dry, &entry)),
+            ask(self.leases.create(&dry, &heartbeat)),
+            ask(self.leases.patch(&self.own, &real, &renewal)),
+        );
+        entry.and(heartbeat).and(renewal).map(drop)
     }
 }
 

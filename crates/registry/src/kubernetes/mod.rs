@@ -8,19 +8,19 @@
 //! ConfigMap FLEET-uses-DIGIT    a sixteenth of the times of use
 //! ```
 
+mod connection;
 mod driver;
 mod entry;
 mod session;
 mod sweep;
 
-use std::{error::Error, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use chainload_model::Digest;
 use k8s_openapi::api::{coordination::v1::Lease, core::v1::ConfigMap};
 use kube::{
-    Api, Client, Config,
+    Api,
     api::{ListParams, ObjectMeta, PostParams},
-    config::Kubeconfig,
 };
 use tokio::time::timeout;
 
@@ -63,28 +63,9 @@ impl Kubernetes {
             let rule = "1 to 63 small letters and digits, with dashes or dots between them";
             return Err(RegistryError::Invalid(format!("a fleet's name must be {rule}, not {fleet:?}")));
         }
-        let connect = || -> std::result::Result<_, Box<dyn Error>> {
-            let mut config = match &kubeconfig {
-                // It waits for nothing.
-                Some(path) => futures::executor::block_on(Config::from_custom_kubeconfig(
-                    Kubeconfig::read_from(path)?,
-                    &Default::default(),
-                ))?,
-                None => {
-                    Config::incluster().map_err(|it| format!("outside a pod, give --kubeconfig ({it})"))?
-                }
-            };
-            // A write that is repeated may conflict with itself, and so seem not to have happened.
-            config.default_retry = false;
-            // The environment's proxy is for storage.
-            config.proxy_url = None;
-            Ok((
-                format!("{} {}/{fleet}", config.cluster_url, config.default_namespace),
-                Client::try_from(config)?,
-            ))
-        };
-        let (address, client) =
-            connect().map_err(|it| RegistryError::Invalid(format!("cannot use the Kubernetes API: {it}")))?;
+        let (client, place) = connection::connect(kubeconfig)
+            .map_err(|it| RegistryError::Invalid(format!("cannot use the Kubernetes API: {it}")))?;
+        let address = format!("{place}/{fleet}");
         let (maps, leases) = (Api::default_namespaced(client.clone()), Api::default_namespaced(client));
         let own = format!("{fleet}-agent-{}", hash(&format!("{}\n{}\n{}", me.domain, me.node, me.addr)));
         Ok(Self { fleet, address, own, maps, leases })

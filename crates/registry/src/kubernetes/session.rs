@@ -70,6 +70,10 @@ impl Session<'_> {
     /// An entry from before a quick restart stays, and so keeps its place.
     async fn register(&self) -> Result<()> {
         beat(self.api, self.me, self.reporter, self.pulse).await?;
+        // A quota is charged even for an object that turns out to exist.
+        if ask(self.api.maps.get_opt(&self.api.own)).await?.is_some() {
+            return Ok(());
+        }
         let (audience, text) = (hash(&self.me.domain), serde_json::json!(self.me).to_string());
         self.api.put(&self.api.map(&self.api.own, &audience, "", text)).await.map(drop)
     }

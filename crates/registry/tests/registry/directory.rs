@@ -2,6 +2,7 @@
 
 use std::{fs, time::SystemTime};
 
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use serde_json::json;
 
 use crate::*;
@@ -100,4 +101,33 @@ async fn another_machines_entry_lives_while_it_is_renewed_and_is_named_for_ten_m
     assert_eq!(a1.roster().await.unwrap().absent, [peer("a2")]);
     fs::File::open(&files[1]).unwrap().set_modified(SystemTime::now() - Duration::from_secs(660)).unwrap();
     assert_eq!(a1.roster().await.unwrap().absent, []);
+}
+
+#[tokio::test]
+async fn a_directory_that_is_full_raises_an_alarm() {
+    let dir = tempfile::tempdir().unwrap();
+    if !has_own_mounts() {
+        return;
+    }
+    mount("shared", dir.path(), "tmpfs", MountFlags::empty(), c"size=1m,mode=755").unwrap();
+    let (a1, filler) = (join(&Backend::Directory(dir.path().into()), "a1").await, dir.path().join("filler"));
+    assert_eq!(a1.roster().await.unwrap().alarm, None);
+    fs::write(&filler, vec![1; 2 << 20]).unwrap_err();
+    let roster = a1.roster().await.unwrap();
+    assert!(roster.registered == [peer("a1")] && roster.alarm.is_some(), "{roster:?}");
+    fs::remove_file(filler).unwrap();
+    assert_eq!(a1.roster().await.unwrap().alarm, None);
+    unmount(dir.path(), UnmountFlags::DETACH).unwrap();
+}
+
+#[tokio::test]
+async fn a_directory_that_cannot_be_made_is_a_registry_that_is_down() {
+    let home = tempfile::tempdir().unwrap();
+    let obstacle = home.path().join("shared");
+    fs::write(&obstacle, "").unwrap();
+    let a1 = start(&Backend::Directory(obstacle.join("fleet")), "a1", None);
+    let error = a1.roster().await.unwrap_err().to_string();
+    assert!(error.contains("Not a directory") && !a1.is_connected(), "{error}");
+    fs::remove_file(obstacle).unwrap();
+    until("joining", || a1.is_connected()).await;
 }

@@ -1,8 +1,8 @@
 //! What only the Kubernetes API needs. The rest is in `conformance`.
 
 use chainload_registry::KubernetesConfig;
-use k8s_openapi::api::core::v1::ConfigMap;
-use kube::Api;
+use k8s_openapi::api::core::v1::{ConfigMap, ResourceQuota};
+use kube::{Api, api::Patch};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -88,4 +88,54 @@ async fn a_bad_name_or_a_missing_kubeconfig_is_refused_at_once() {
         let error = Registry::start(config(&backend, "a1")).err().unwrap().to_string();
         assert!(error.contains(words), "{error}");
     }
+}
+
+/// With the status that its controller would give it.
+async fn set_quota(server: &ApiServer, resource: &str, room: u32) {
+    let quotas = Api::<ResourceQuota>::default_namespaced(server.client().await);
+    _ = quotas.delete("it", &Default::default()).await;
+    let (hard, used) = (json!({resource: (10 + room).to_string()}), json!({resource: "10"}));
+    let quota = serde_json::from_value(json!({"metadata": {"name": "it"}, "spec": {"hard": hard}})).unwrap();
+    quotas.create(&Default::default(), &quota).await.unwrap();
+    let status = Patch::Merge(json!({"status": {"hard": hard, "used": used}}));
+    quotas.patch_status("it", &Default::default(), &status).await.unwrap();
+}
+
+async fn until_the_alarm(registry: &Registry, cause: Option<&str>) {
+    let began = Instant::now();
+    loop {
+        let alarm = registry.roster().await.unwrap().alarm;
+        if alarm.as_ref().map_or(cause.is_none(), |it| cause.is_some_and(|cause| it.contains(cause))) {
+            return;
+        }
+        assert!(began.elapsed() < DEADLINE, "the alarm is {alarm:?}");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_api_that_would_refuse_a_new_agent_raises_an_alarm() {
+    let server = ApiServer::start().await;
+    let a1 = join(&server.fleet("fleet"), "a1").await;
+    for resource in ["configmaps", "count/leases.coordination.k8s.io"] {
+        set_quota(&server, resource, 0).await;
+        until_the_alarm(&a1, Some("exceeded quota")).await;
+        set_quota(&server, resource, 5).await;
+        until_the_alarm(&a1, None).await;
+    }
+    assert!(server.etcd.post("maintenance/alarm", r#"{"action": "ACTIVATE", "alarm": "NOSPACE"}"#));
+    until_the_alarm(&a1, Some("space exceeded")).await;
+}
+
+#[tokio::test]
+async fn a_member_needs_no_room_in_the_quota_to_return() {
+    let server = ApiServer::start().await;
+    drop(join(&server.fleet("fleet"), "a1").await);
+    set_quota(&server, "configmaps", 0).await;
+    let (maps, probe) = (
+        Api::<ConfigMap>::default_namespaced(server.client().await),
+        json!({"metadata": {"generateName": "it"}}),
+    );
+    while maps.create(&Default::default(), &serde_json::from_value(probe.clone()).unwrap()).await.is_ok() {}
+    join(&server.fleet("fleet"), "a1").await;
 }

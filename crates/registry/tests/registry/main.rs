@@ -1,3 +1,4 @@
+mod api_client;
 mod api_server;
 mod conformance;
 mod council;
@@ -70,4 +71,17 @@ async fn until(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(began.elapsed() < DEADLINE, "gave up on {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Gives this thread, and those that it goes on to start, mounts that nobody else sees.
+#[expect(unsafe_code, reason = "there is no safe way to unshare")]
+fn has_own_mounts() -> bool {
+    use rustix::{mount::MountPropagationFlags as Flags, thread::UnshareFlags};
+    if !chainload_abilities::can_mount() {
+        return false;
+    }
+    // SAFETY: this unshares no descriptors.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+    rustix::mount::mount_change("/", Flags::PRIVATE | Flags::REC).unwrap();
+    true
 }
