@@ -91,3 +91,26 @@ def test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version(clust
         agent.command("run", ref, "--", "true", check=True)
     listed = agent.command("ls", "--json", check=True).stdout
     assert all(ref in listed for ref in refs), "a name is missing"
+
+
+def test_an_upgrade_makes_a_secret_that_is_missing() -> None:
+    rendered = test_chart.render(LEAST)
+    for kind in ["ServiceAccount", "Role", "RoleBinding", "Job"]:
+        hooks = rendered[f"secret {kind}"]["metadata"]["annotations"]["helm.sh/hook"]
+        assert set(hooks.split(",")) == {"pre-install", "pre-upgrade"}
+
+
+def test_uninstalling_leaves_the_declared_pins_of_another_release(cluster: Cluster, tmp_path: Path) -> None:
+    model = cluster.publish("m", {"w": b"weights"})
+    leaving, staying = cluster.add_agent(), cluster.add_agent()
+    wait_until(lambda: leaving.command("status").stdout.startswith("2 nodes"))
+    (tmp_path / "models").write_text(f'models = [{{ model = "{model}", pin = true, nodes = ["node1"] }}]')
+    leaving.command("apply", str(tmp_path / "models"), check=True)
+
+    pods = json.dumps({"items": [{"spec": {"nodeName": "node0"}}]})
+    env = with_programs(tmp_path, curl=f"echo '{pods}'", chainload=f'exec "{shutil.which(BINARY)}" "$@"')
+    rendered = test_chart.render(LEAST | {"models": [{"model": model, "pin": True}]})
+    [hook] = test_chart.pod(rendered["Job"])["containers"]
+    env["CHAINLOAD_SOCKET"] = str(leaving.socket)
+    subprocess.run(hook["command"] + hook["args"], env=env, check=True)
+    assert [it["pinned"] for it in json.loads(staying.command("ls", "--json").stdout)] == [True]

@@ -59,6 +59,7 @@ def test_an_install_with_only_a_store_keeps_its_declared_model_warm_and_follows_
     until(lambda: first.cached()["pinned"] and not second.cached()["pinned"])
 
     made = secret()
+    helm("upgrade", values=values | {"models": []})
     uninstall()
     assert not on_node("find", "/var/lib/chainload", "/var/cache/chainload", "-type", "f", "-size", "+1M")
     install()

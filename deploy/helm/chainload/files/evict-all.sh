@@ -1,4 +1,4 @@
-# evict-all.sh NAMESPACE RELEASE [declared] runs on one node before the agents are removed. What is leased, pinned or loading stays.
+# evict-all.sh NAMESPACE RELEASE runs on one node before the agents are removed. What is leased, pinned or loading stays.
 # It names this release's nodes, since another release may share the etcd.
 # After any other failure it does what it can, and then fails, so that its Job is tried again.
 set -o pipefail
@@ -11,8 +11,6 @@ evict_on() {
     done
     return $failed
 }
-# The chart's models would stay pinned. If this fails, so does the listing below.
-[ -z "${3:-}" ] || chainload apply <(echo 'models = []')
 account=/var/run/secrets/kubernetes.io/serviceaccount
 curl --silent --show-error --fail --retry 5 --cacert $account/ca.crt \
     --header @<(echo "Authorization: Bearer $(<$account/token)") \

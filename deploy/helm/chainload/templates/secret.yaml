@@ -1,6 +1,6 @@
 {{- if and .Values.secrets.cluster (not (lookup "v1" "Secret" .Release.Namespace .Values.secrets.cluster)) }}
 {{- $name := printf "%s-secret" .Release.Name }}
-{{- $hook := dict "helm.sh/hook" "pre-install" "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
+{{- $hook := dict "helm.sh/hook" "pre-install,pre-upgrade" "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 {{- $metadata := dict "name" $name "namespace" .Release.Namespace "annotations" $hook | toJson }}
 # A Job makes the Secret, unless there is one. If it were rendered, a tool that cannot look it up would replace it at each sync.
 apiVersion: v1

@@ -36,7 +36,7 @@ spec:
         - name: evict
           {{- include "chainload.container" . | nindent 10 }}
           command: [bash, -c, {{ .Files.Get "files/evict-all.sh" | quote }}, evict-all.sh]
-          args: [{{ quote .Release.Namespace }}, {{ quote .Release.Name }}{{ if .Values.models }}, declared{{ end }}]
+          args: [{{ quote .Release.Namespace }}, {{ quote .Release.Name }}]
           {{- include "chainload.smallResources" . | nindent 10 }}
           # Root is an admin of the fleet.
           securityContext:
