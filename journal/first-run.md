@@ -19,7 +19,7 @@ The branch is looked up once and the commit is published. Only then is the branc
 
 ## The agent of one user, or of one job
 
-It is the ordinary agent, in one folder of `/dev/shm`, with two locks and no further process. A minder that restarts the agent would itself need minding. Instead a `run` that
+[A later entry](own-agents.md) says which agent is shared, and how a job ends. It is the ordinary agent, in one folder of `/dev/shm`, with two locks and no further process. A minder that restarts the agent would itself need minding. Instead a `run` that
 finds no agent starts one, and any such agent deletes its user's abandoned folders. A job's last `run` on a node stops the agent itself, since a scheduler kills what is left.
 
 **Wrong guess:** that a job's registry folder would be empty once all had left. Entries stay, so that numbers keep rising. Each node now leaves a mark of its own.

@@ -14,7 +14,7 @@ import chainload.vllm
 from chainload.vllm import hooks
 from chainload.vllm.adapter_fit import widths_of_part
 from chainload.vllm.one_version import refuse_a_mix
-from chainload.vllm.revision import revision_of
+from chainload.vllm.revision import name_versions_in_configs, revision_of
 
 HOOKS = [
     "name_versions_in_configs",
@@ -119,3 +119,17 @@ def test_that_revision_is_no_part_of_a_compile_caches_key(monkeypatch, method):
     config.model_config = SimpleNamespace(model="/model", revision="chainload-9f2c")
     assert eval(f"config.{method}()", {"__name__": "vllm.compilation.caching", "config": config}) is None
     assert getattr(config, method)() == "chainload-9f2c"
+
+
+def test_a_config_from_the_hub_is_not_looked_for_at_our_revision(monkeypatch):
+    class ModelConfig:
+        model, hf_config_path = f"/dev/shm/chainload-ram/{'a' * 64}", "org/other"
+
+        def __post_init__(self):
+            self.revision = self._hf_config_revision = None
+
+    monkeypatch.setitem(sys.modules, "vllm.config", SimpleNamespace(ModelConfig=ModelConfig))
+    monkeypatch.setattr(hooks, "_unfit_guards", [])
+    name_versions_in_configs()
+    (config := ModelConfig()).__post_init__()
+    assert (config.revision, config._hf_config_revision) == (f"chainload-{'a' * 64}", "main")

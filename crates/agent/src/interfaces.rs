@@ -39,6 +39,13 @@ pub fn leads_out(interface: &Interface) -> bool {
         && !HOST_ONLY.iter().any(|start| interface.name.starts_with(start))
 }
 
+/// Each with its interface's name. Those that are down come last.
+pub fn addresses_that_lead_out() -> Vec<(IpAddr, String)> {
+    let mut found = Vec::from_iter(all().into_iter().filter(leads_out));
+    found.sort_by_key(|it| !it.is_oper_up());
+    found.into_iter().map(|it| (it.ip(), it.name)).collect()
+}
+
 /// Which of a name's addresses to advertise, and why peers may not reach it. One that is not ours may be a NAT's.
 pub fn choose(named: &[IpAddr], interfaces: &[(IpAddr, bool)]) -> Option<(IpAddr, Option<&'static str>)> {
     let mut likely = named.iter().filter(|&&ip| !interfaces.contains(&(ip, false)));

@@ -33,6 +33,7 @@ use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
 pub use config::Config;
 pub use doctor::default_ram_bytes;
+pub use interfaces::addresses_that_lead_out;
 pub use start::{run, serve_peers};
 pub use state_dir::state_places;
 

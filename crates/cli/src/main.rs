@@ -1,10 +1,10 @@
 //! The `chainload` binary. Results go to standard output; progress and errors go to standard error.
 
 mod allocator;
+mod bounded;
 mod commands;
 mod config_file;
 mod exit;
-mod locked_folder;
 mod log_limit;
 mod no_proxy;
 mod output;
@@ -33,6 +33,7 @@ struct Cli {
 fn main() -> ExitCode {
     #[cfg(target_env = "gnu")]
     static_names::use_no_modules();
+    own_agent::job::end_if_started_for_that();
     if commands::run::supervisor::roles::serve_if_started_as_one()
         || chainload_gate::serve_if_started_as_a_gate(chainload_cache::is_leased)
         || chainload_client::serve_if_started_as_a_hasher()

@@ -33,11 +33,11 @@ fn reference_page_of_commands_is_current() {
     let mut cli = Cli::command().disable_help_subcommand(true).disable_help_flag(true);
     cli.build();
     let mut page = format!("{NOTICE}\n\n{COMMANDS}");
-    for command in cli.get_subcommands() {
+    for command in cli.get_subcommands().filter(|it| !it.is_hide_set()) {
         let (name, about) = (command.get_name(), command.get_about().expect("every command has help"));
         page += &row(&[format!("[`{name}`](#chainload-{name})"), about.to_string()]);
     }
-    page.extend(cli.get_subcommands_mut().map(section));
+    page.extend(cli.get_subcommands_mut().filter(|it| !it.is_hide_set()).map(section));
     expect_file!["../../../docs/reference/commands.md"].assert_eq(&page);
 }
 

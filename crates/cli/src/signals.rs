@@ -3,17 +3,21 @@
 #![expect(unsafe_code, reason = "the standard library can neither read nor set what a signal does")]
 
 use std::{
+    ffi::CString,
     io, mem,
     os::unix::process::CommandExt,
     process::{self, Command},
     ptr,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
 };
 
 use nix::{
     libc,
-    sys::signal::{SigSet, SigmaskHow},
+    sys::signal::{SaFlags, SigAction, SigHandler, SigSet, SigmaskHow, Signal, raise, sigaction},
 };
 
 const ENDING: [i32; 4] = [libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT];
@@ -45,6 +49,43 @@ pub fn end_when_asked_as_process_1() {
         // SAFETY: the handler makes one system call.
         unsafe { libc::signal(number, end as extern "C" fn(i32) as libc::sighandler_t) };
     }
+}
+
+/// Such a signal then starts this program again, with these words after its name, and stays pending for [`end_as_asked`].
+/// The exec ends our threads and closes our descriptors, whatever they were waiting for.
+pub fn start_over_when_asked_to_end(words: Vec<CString>) {
+    /// Our pid, and the addresses of the words.
+    static RESTART: OnceLock<(u32, Vec<usize>)> = OnceLock::new();
+    extern "C" fn start_over(number: i32) {
+        // SAFETY: a handler may call these, and the list has the addresses of leaked C strings, and then a null.
+        unsafe {
+            libc::signal(number, libc::SIG_DFL);
+            libc::raise(number);
+            // A fork has this handler until its exec.
+            if let Some((_, words)) = RESTART.get().filter(|it| it.0 == process::id()) {
+                libc::execv(c"/proc/self/exe".as_ptr(), words.as_ptr().cast());
+            }
+        }
+    }
+    let words =
+        [c"chainload".into()].into_iter().chain(words).map(|it: CString| it.into_raw().expose_provenance());
+    _ = RESTART.set((process::id(), words.chain([0]).collect()));
+    let action = SigAction::new(SigHandler::Handler(start_over), SaFlags::empty(), SigSet::all());
+    for signal in ending().iter().filter(|&it| asks_for_an_end(it as i32)) {
+        // SAFETY: the handler makes only system calls.
+        _ = unsafe { sigaction(signal, &action) };
+    }
+}
+
+pub fn end_as_asked() -> ! {
+    let signal = ending().wait().unwrap_or(Signal::SIGTERM);
+    _ = (raise(signal), SigSet::from(signal).thread_unblock());
+    // Process 1 cannot kill itself, so it says what a shell would.
+    process::exit(128 + signal as i32)
+}
+
+fn ending() -> SigSet {
+    ENDING.into_iter().flat_map(Signal::try_from).collect()
 }
 
 /// `Command` puts SIGPIPE back to its default, but systemd ignores it for its services.

@@ -70,7 +70,7 @@ pub use retry::{Job, retrying};
 pub use run::Run;
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
-pub use source::Claimed;
+pub use source::{Claimed, is_hub_offline, path_in_variable};
 pub use tags::{Tag, TagMove};
 
 use crate::{

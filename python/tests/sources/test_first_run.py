@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -32,14 +33,16 @@ class Machine:
         self.home, self.runs = home, list[subprocess.Popen[str]]()
         self.cache, self.store = home / ".cache/huggingface/hub", home / ".cache/chainload/store"
 
-    def start(self, *words: Any, **variables: str) -> subprocess.Popen[str]:
+    def start(self, *words: Any, launcher: Any = (), **variables: str) -> subprocess.Popen[str]:
         pipes: Any = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
         self.runs.append(
-            subprocess.Popen([BINARY, "run", *words], env=os.environ | variables, text=True, **pipes)
+            subprocess.Popen(
+                [*launcher, BINARY, "run", *words], env=os.environ | variables, text=True, **pipes
+            )
         )
         return self.runs[-1]
 
-    def run(self, *words: Any, **variables: str) -> str:
+    def run(self, *words: Any, **variables: Any) -> str:
         return output_of(self.start(*words, **variables))
 
     def python(self, code: str, url: str = URL) -> str:
@@ -184,6 +187,26 @@ def test_the_next_run_clears_what_kills_have_left(hub: Hub, machine: Machine) ->
     assert all(json.dumps(str(it)) in listed for it in copies)
 
 
+def test_a_run_outlasts_an_upgrade_of_its_file(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    hub.push("org/draft", checkpoint())
+    asked, go = hold_downloads(hub)
+    binary = shutil.copy(shutil.which(BINARY), machine.home)
+    launcher = ["sh", "-c", f'exec {binary} "$@"']
+    run = machine.start(URL, "--with=d=hf://org/draft", "--", "true", launcher=launcher)
+    asked.wait()
+    os.remove(binary)
+    machine.kill(machine.agents())
+    go.set()
+    output_of(run)
+
+
+def test_a_name_that_is_given_twice_is_looked_up_once(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    output, errors = machine.start(URL, f"--with=d={URL}", "--", "echo", "{}", "{d}").communicate()
+    assert len(set(output.split())) == errors.count(f"{URL} is org/llama@") == 1
+
+
 def test_a_run_restarts_its_agent_if_that_is_killed(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", files := checkpoint())
     asked, go = hold_downloads(hub)
@@ -200,6 +223,8 @@ def test_a_later_run_does_not_start_without_the_files_that_it_asks_for(hub: Hub,
     run = machine.start(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q8")
     output, errors = run.communicate()
     assert (run.returncode, output) == (2, "") and "publish hf://org/llama --upload" in errors
+    hub.push("org/main", {"q8": b"large"})
+    assert machine.start("hf://org/main", f"--with=d={URL}", "--", "true", CHAINLOAD_INCLUDE="q8").wait() == 2
     words = ["publish", URL, "--upload", "--name=org/llama", "--include=q8", f"--store={machine.store}"]
     subprocess.run([BINARY, *words], check=True)
     assert machine.run(URL, "--", "ls", "{}", CHAINLOAD_INCLUDE="q8") == "q8"

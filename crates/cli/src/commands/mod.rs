@@ -15,6 +15,7 @@ mod ls;
 mod manage;
 mod prefetch;
 mod publish;
+mod refetch;
 mod resolve;
 pub mod run;
 mod scope;
@@ -98,6 +99,9 @@ pub enum Command {
     Forget(forget::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
+    /// For `run`: fetch again what a copy in the user's own store has lost
+    #[command(name = "_refetch", hide = true)]
+    Refetch(refetch::Args),
 }
 
 impl Command {
@@ -130,6 +134,7 @@ impl Command {
             Self::Unpin(args) => manage::run(args, Action::Unpin),
             Self::Evict(args) => manage::evict(args),
             Self::Forget(args) => forget::run(args),
+            Self::Refetch(args) => refetch::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -18,6 +18,7 @@ mod words;
 
 use std::{
     ffi::OsString,
+    path::Path,
     process::Command,
     time::{Duration, Instant},
 };
@@ -118,7 +119,7 @@ impl Args {
         } else if self.vllm.poll_interval < vllm::LEAST_POLL_INTERVAL {
             Some("--poll-interval must be at least 100ms")
         } else {
-            (!std::path::Path::new(on_change::SHELL).exists()).then_some("--on-change needs /bin/sh")
+            (!Path::new(on_change::SHELL).exists()).then_some("--on-change needs /bin/sh")
         }
     }
 }
@@ -149,12 +150,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let part = part_of(&versions[0].model, args.only)?;
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
-    let mut node = Node::find(args.node, &versions[0].model)?;
+    let mut node = Node::find(args.node, &versions[0].model, time_left, &mut meter)?;
     let client = node.client.clone();
-    let found = versions.iter().map(|version| {
-        node.resolve(&version.model, time_left, &mut meter).inspect(|it| note_choice(&version.model, &it.0))
-    });
-    let (models, commits): (Vec<_>, Vec<_>) = found.collect::<anyhow::Result<_>>()?;
+    let mut found: Vec<(_, _)> = Vec::new();
+    for Labelled { model, .. } in &versions {
+        // A name that is given twice is looked up once, since it may move meanwhile.
+        found.push(match versions.iter().zip(&found).find(|it| it.0.model == *model) {
+            Some((_, earlier)) => Clone::clone(earlier),
+            None => node.resolve(model, time_left, &mut meter).inspect(|it| note_choice(model, &it.0))?,
+        });
+    }
+    let (models, commits): (Vec<_>, Vec<_>) = found.into_iter().unzip();
     let split = args.vllm.part(&client, &models[0], time_left()).map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
         tier: Some(args.tier),
@@ -165,16 +171,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         part: part.or(split),
     };
     let mut caches = CompileCaches::new(args.compile_cache, client.clone());
-    let on_progress = |progress: &Progress| {
-        meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
-        caches.follow_model(progress.stage);
-        node.follow(progress);
+    let mut leases = loop {
+        let on_progress = |progress: &Progress| {
+            meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
+            caches.follow_model(progress.stage);
+            node.follow(progress);
+        };
+        let options = LoadOptions { timeout: time_left(), ..options.clone() };
+        let copied = versions.iter().zip(&commits).zip(&models).filter_map(|((version, commit), model)| {
+            Some((model, format!("hf://{}@{}", first_use::hub_name(&version.model)?.0, commit.as_ref()?)))
+        });
+        match client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not)
+        {
+            Ok(leases) => break leases,
+            Err(error) => node.mend(error, copied, time_left, &label)?,
+        }
     };
-    let leases =
-        client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
-    let mut leases = leases.map_err(|error| node.explain(error, &label))?;
-    if options.part.is_none() {
-        first_use::check_choice(&versions[0].model, &leases[0])?;
+    for (version, lease) in versions.iter().zip(&leases).skip(options.part.is_some().into()) {
+        first_use::check_choice(&version.model, lease)?;
     }
     meter.finish(if args.early { "ready to start" } else { "ready" });
     models.iter().zip(&leases).filter(|it| it.1.is_retired()).for_each(|it| super::warn_of_retirement(it.0));
@@ -192,7 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());
-    load_by_name(&mut command, &versions, &commits, &leases);
+    load_by_name(&mut command, &versions, &commits, &leases, node.links());
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(|| Release::listen(&leases[0])).transpose()?;
     release.iter().try_for_each(|it| hand_down(&it.shelf))?;
@@ -219,6 +233,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let arriving = Vec::from_iter(
         models.iter().zip(&leases).take(awaited.len()).map(|(model, lease)| client.arriving(model, lease)),
     );
+    let minder = node.into_minder(args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
     let leases = Leases::new(leases)?;
     if args.release_when_ready || args.on_change.is_some() {
         hand_down(leases.shelf()?)?;
@@ -248,7 +263,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, release, _agent: node.into_own_agent() },
+        Held { leases, release, minder },
         awaited,
         time_left(),
         beside,
@@ -256,7 +271,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The command can do without, so trouble is only a warning.
-fn load_by_name(command: &mut Command, versions: &[Labelled], commits: &[Option<String>], leases: &[Lease]) {
+fn load_by_name(
+    command: &mut Command,
+    versions: &[Labelled],
+    commits: &[Option<String>],
+    leases: &[Lease],
+    links: Option<&Path>,
+) {
     let warn = |cause: &dyn std::fmt::Display| {
         output::note(format_args!(
             "warning: code that loads the model by its name will download it again: {cause}"
@@ -273,7 +294,7 @@ fn load_by_name(command: &mut Command, versions: &[Labelled], commits: &[Option<
         }
     }
     if !snapshots.is_empty()
-        && let Err(error) = hub_hook::apply(command, &snapshots)
+        && let Err(error) = hub_hook::apply(command, &snapshots, links)
     {
         warn(&format!("cannot write the hook for the hub's client: {error:#}"));
     }
@@ -283,8 +304,10 @@ fn load_by_name(command: &mut Command, versions: &[Labelled], commits: &[Option<
 pub(super) fn part_of(model: &AnyRef, only: Vec<String>) -> Result<Option<Selection>, Error> {
     let Some(part) = Selection::files(only) else { return Ok(None) };
     if let AnyRef::Movable(tag) = model {
+        let way =
+            first_use::hub_name(model).map_or(format!("resolve {tag}"), |_| format!("run {tag} -- true"));
         let cause = format!(
-            "--only needs NAME@DIGEST, so that all the parts are of one version; `chainload resolve {tag}` prints it"
+            "--only needs NAME@DIGEST, so that all the parts are of one version; `chainload {way}` prints it"
         );
         return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
     }

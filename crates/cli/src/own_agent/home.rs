@@ -1,50 +1,51 @@
-//! An own agent's folder in shared memory, with its socket, its log and its tier.
+//! An own agent's folder in shared memory, with its sockets, its log and its tier.
 //!
-//! Each `run` shares the [folder's lock](crate::locked_folder) until it has its leases. The agent holds the lock of a file
-//! in it, the seat. So whoever has both locks, and finds no lease, may delete the folder.
+//! Each `run` shares the lock of the folder itself until it has its leases. The agent holds the lock of a file in it, the
+//! seat. So whoever has both locks, and finds no lease, may delete the folder.
 
 use std::{
     fs::{self, File, Permissions, TryLockError},
-    io,
-    os::unix::fs::PermissionsExt,
+    io::{self, ErrorKind},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
-use rustix::{
-    fs::{IFlags, ioctl_getflags, ioctl_setflags},
-    process::{Pid, Signal, kill_process},
-};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
-use crate::{
-    locked_folder::{self, entries},
-    secret::SHARED_MEMORY,
-};
+use super::orders::Order;
+use crate::secret::SHARED_MEMORY;
 
 const PREFIX: &str = "chainload.run-";
 /// An agent first hands over what its peers are fetching.
 const FOR_AN_END: Duration = Duration::from_secs(20);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+pub const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub struct Home(pub PathBuf);
 
 impl Home {
     pub fn enter(key: &str) -> io::Result<(Self, File)> {
-        let name = format!("{PREFIX}{key}");
-        let (path, lock) =
-            locked_folder::share(|| chainload_paths::own_folder_in(SHARED_MEMORY.as_ref(), &name))?;
-        lock.set_permissions(Permissions::from_mode(0o700))?;
-        lock.set_modified(SystemTime::now())?;
-        Ok((Self(path), lock))
+        // Again, if it is deleted before we have its lock.
+        loop {
+            let home =
+                Self(chainload_paths::own_folder_in(SHARED_MEMORY.as_ref(), &format!("{PREFIX}{key}"))?);
+            match File::open(&home.0).and_then(|lock| lock.lock_shared().map(|()| lock)) {
+                Ok(lock) if !is_deleted(&lock) => {
+                    return lock.set_permissions(Permissions::from_mode(0o700)).map(|()| (home, lock));
+                }
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     /// Those of this user's whose agents were killed.
     pub fn delete_abandoned() {
         let is_a_home =
             |path: &PathBuf| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
-        for home in entries(SHARED_MEMORY.as_ref()).filter(is_a_home).map(Self) {
+        for home in entries(SHARED_MEMORY.as_ref()).into_iter().flatten().filter(is_a_home).map(Self) {
             let Some(_lock) = home.take_if_unused() else { continue };
             if let Ok(Some(_seat)) = home.take_seat() {
                 home.delete_unless_leased();
@@ -56,6 +57,10 @@ impl Home {
         self.0.join("agent.sock")
     }
 
+    pub fn orders(&self) -> PathBuf {
+        self.0.join("orders.sock")
+    }
+
     pub fn log(&self) -> PathBuf {
         self.0.join("agent.log")
     }
@@ -64,7 +69,7 @@ impl Home {
         self.0.join("ram")
     }
 
-    /// It has the agent's pid.
+    /// It has the agent's pid, which is only for people.
     pub fn seat(&self) -> PathBuf {
         self.0.join("agent.pid")
     }
@@ -79,9 +84,11 @@ impl Home {
         }
     }
 
-    /// Keeps every `run` out for as long as it is held.
+    /// Keeps every `run` out for as long as it is held. Only for a folder of this user's, and no link to one.
     pub fn take_if_unused(&self) -> Option<File> {
-        locked_folder::take_if_unused(&self.0)
+        let found = self.0.symlink_metadata().ok()?;
+        let is_ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
+        is_ours.then(|| File::open(&self.0).ok())?.filter(|lock| lock.try_lock().is_ok() && !is_deleted(lock))
     }
 
     /// Stops the agent and deletes the folder, unless another `run` needs them.
@@ -90,24 +97,38 @@ impl Home {
         let after_others =
             || File::open(&self.0).and_then(|it| it.lock_shared()).ok().and_then(|()| self.take_if_unused());
         let Some(_lock) = self.take_if_unused().or_else(after_others) else { return };
-        let (began, mut has_asked) = (Instant::now(), false);
-        while !self.is_leased() && began.elapsed() < FOR_AN_END {
-            if let Ok(Some(_seat)) = self.take_seat() {
-                return self.delete_unless_leased();
+        if !self.is_leased() {
+            // A frozen one keeps what it has open, until the scheduler kills it.
+            let _seat = self.stop_agent();
+            self.delete_unless_leased();
+        }
+    }
+
+    /// Returns its seat, unless it outlasts our patience.
+    pub fn stop_agent(&self) -> Option<File> {
+        let (began, mut has_heard) = (Instant::now(), false);
+        let is_in_time = || (began.elapsed() < FOR_AN_END).then_some(()).ok_or(());
+        loop {
+            if let seat @ Some(_) = self.take_seat().ok()? {
+                return seat;
             }
-            let pid = fs::read_to_string(self.seat()).ok().and_then(|it| Pid::from_raw(it.parse().ok()?));
-            has_asked = has_asked || pid.is_some_and(|it| kill_process(it, Signal::TERM).is_ok());
+            // Once, since a second order would cut its handing over short.
+            has_heard = has_heard || Order::Stop.send(&self.orders(), is_in_time).ok()?.is_some();
+            is_in_time().ok()?;
             thread::sleep(BETWEEN_LOOKS);
         }
     }
 
+    /// A folder that cannot be listed may have a lease.
     pub fn is_leased(&self) -> bool {
-        let files = entries(&self.ram()).flat_map(|root| entries(&root)).flat_map(|copy| entries(&copy));
-        let is_held = |lease: PathBuf| match File::open(lease) {
-            Ok(lease) => lease.try_lock().is_err(),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        };
-        files.filter(|it| chainload_cache::is_lease(it)).any(is_held)
+        fn has_a_lease(path: &Path, depth: u8) -> bool {
+            match depth {
+                0 => chainload_cache::is_lease(path) && is_held(path),
+                _ => entries(path).map_or(true, |all| all.iter().any(|it| has_a_lease(it, depth - 1))),
+            }
+        }
+        // The tier's root, a copy, and its files.
+        has_a_lease(&self.ram(), 3)
     }
 
     /// For whoever has both locks.
@@ -119,6 +140,24 @@ impl Home {
     }
 }
 
+pub fn is_held(lease: &Path) -> bool {
+    File::open(lease).map_or_else(|error| error.kind() != ErrorKind::NotFound, |it| it.try_lock().is_err())
+}
+
+pub fn is_deleted(file: &File) -> bool {
+    file.metadata().is_ok_and(|it| it.nlink() == 0)
+}
+
+/// None for what is gone, or is no folder.
+pub fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    match fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect()) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        listed => listed,
+    }
+}
+
 /// A tier's folders are read-only, and root's may be immutable.
 fn unprotect(path: &Path) {
     let Ok(found) = path.symlink_metadata() else { return };
@@ -127,6 +166,17 @@ fn unprotect(path: &Path) {
     }
     if found.is_dir() {
         _ = fs::set_permissions(path, Permissions::from_mode(0o700));
-        entries(path).for_each(|it| unprotect(&it));
+        entries(path).into_iter().flatten().for_each(|it| unprotect(&it));
     }
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_is_not_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let home = Home(folder.path().join("home"));
+    fs::create_dir_all(home.ram()).unwrap();
+    assert!(!home.is_leased());
+    std::os::unix::fs::symlink("chainload-ram", home.ram().join("chainload-ram")).unwrap();
+    home.delete_unless_leased();
+    assert!(home.0.exists());
 }

@@ -6,6 +6,9 @@
 
 mod address;
 mod home;
+pub mod job;
+pub mod minder;
+mod orders;
 pub mod process;
 
 use std::{
@@ -16,145 +19,221 @@ use std::{
     os::unix::{fs::DirBuilderExt, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::{Child, Command, Stdio},
+    thread,
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use chainload_model::Digest;
+use nix::sys::signal::SigSet;
 
-use self::home::Home;
-use crate::secret::{SHARED_MEMORY, secret_in};
+use self::{
+    home::{BETWEEN_LOOKS, Home, is_deleted},
+    job::Job,
+    orders::{Order, Terms, Verdict, identify},
+};
+use crate::{
+    secret::{SHARED_MEMORY, secret_in},
+    units,
+};
 
-/// Of the agent's variables, these are left for the user to set. The rest may be meant for a fleet.
-const SETTINGS: [&str; 6] = ["RAM_SIZE", "NODE", "DOMAIN", "LISTEN", "ADVERTISE", "LOG_LEVEL"];
+/// Of the agent's variables, these and its size are left for the user to set. The rest may be meant for a fleet.
+const SETTINGS: [&str; 5] = ["NODE", "DOMAIN", "LISTEN", "ADVERTISE", "LOG_LEVEL"];
+const RAM_SIZE: &str = "CHAINLOAD_RAM_SIZE";
 /// A job's last `run` ends its agent. This is for when that was killed.
 const AFTER_A_JOB: Duration = Duration::from_secs(2);
 
 pub struct OwnAgent {
     pub store: String,
+    sources: &'static str,
+    key: String,
     home: Home,
     /// Keeps the agent while we have no lease.
     presence: Option<File>,
-    /// The folder in which a job's agents find each other.
-    registry: Option<PathBuf>,
+    job: Option<Job>,
+    terms: Terms,
     keep_warm: Duration,
     started: Option<Child>,
+    /// The files of the leases that we have had.
+    leases: Vec<PathBuf>,
 }
 
 impl OwnAgent {
-    /// With no `store`, it has the user's own.
-    pub fn join(store: Option<&str>, job: Option<&str>, keep_warm: Duration) -> anyhow::Result<Self> {
+    /// With no `store`, it has the user's own. This starts nothing yet.
+    pub fn find(store: Option<&str>, job: Option<&str>, keep_warm: Duration) -> anyhow::Result<Self> {
+        // The user's own store has copies, where another may name files at the hub.
+        let is_offline = store.is_some() && chainload_store::is_hub_offline();
+        let sources = if is_offline { "oci://,oci+http://" } else { "hf://,oci://,oci+http://" };
         let store = match store {
             Some(url) if url.contains("://") => url.to_owned(),
             Some(folder) => absolute(folder)?.to_string_lossy().into(),
-            None => own_store()?,
+            None => make_own_store()?,
         };
-        let registry = job.map(|job| users_folder().map(|it| it.join("jobs").join(job))).transpose()?;
-        let key = format!("{store} {registry:?} {:?}", env::var_os("CHAINLOAD_NODE"));
-        let (home, presence) = Home::enter(&Digest::of(key.as_bytes()).short())
-            .with_context(|| format!("cannot make a folder in {SHARED_MEMORY} for an agent"))?;
-        let keep_warm = if job.is_some() { AFTER_A_JOB } else { keep_warm };
-        let mut agent = Self { store, home, presence: Some(presence), registry, keep_warm, started: None };
-        if let Some(mark) = agent.mark() {
-            make_private(&mark)?;
+        let terms = Terms { store: identify(&store), ram_bytes: ram_bytes()?, settings: settings() };
+        let job = job.map(|job| make_users_folder().map(|folder| (job, folder))).transpose()?;
+        let meeting = job.as_ref().map(|(job, folder)| (job, folder, identify(&folder.to_string_lossy())));
+        // Only agents that read the same store, and speak the same orders, may be shared.
+        let key = (
+            &store,
+            &terms.store,
+            sources,
+            meeting,
+            env::var_os("CHAINLOAD_NODE"),
+            env!("CARGO_PKG_VERSION"),
+        );
+        let key = Digest::of(format!("{key:?}").as_bytes()).short();
+        let (home, presence) = enter(&key)?;
+        let job = job.map(|(job, folder)| Job {
+            home: home.clone(),
+            registry: folder.join("jobs").join(job),
+            links: folder.join("by-name/jobs").join(job),
+        });
+        if let Some(job) = &job {
+            job.end_on_a_signal()?;
+            make_private(&job.mark())?;
         }
-        agent.ensure_running().map(|()| agent)
+        let (presence, keep_warm) = (Some(presence), if job.is_some() { AFTER_A_JOB } else { keep_warm });
+        Ok(Self {
+            store,
+            sources,
+            key,
+            home,
+            presence,
+            job,
+            terms,
+            keep_warm,
+            started: None,
+            leases: Vec::new(),
+        })
     }
 
     pub fn socket(&self) -> PathBuf {
         self.home.socket()
     }
 
-    /// Also due whenever no agent answers. It fails if the one that we started has given up.
-    pub fn ensure_running(&mut self) -> anyhow::Result<()> {
-        if let Some(agent) = &mut self.started {
-            match agent.try_wait() {
-                Ok(None) => return Ok(()),
-                Ok(Some(status)) if status.code().is_some_and(|it| it != 0) => {
-                    let log = fs::read_to_string(self.home.log()).unwrap_or_default();
-                    bail!("its agent cannot start: {}", log.trim());
+    /// Where links to its memory belong, if they are to go with it.
+    pub fn links(&self) -> Option<&Path> {
+        Some(&self.job.as_ref()?.links)
+    }
+
+    /// Returns once an agent runs that suits us, and whether we have started it. `on_wait` may give up.
+    pub fn join(&mut self, mut on_wait: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<bool> {
+        let (order, mut may_end_it) = (Order::Join { keep_warm: self.keep_warm }, true);
+        while !self.ensure_running()? {
+            let agents = order.send(&self.home.orders(), &mut on_wait)?;
+            match agents.map(|it| self.terms.judge(&it, env::var_os(RAM_SIZE).is_some())) {
+                Some(Verdict::Replace) => {
+                    let Some(seat) = self.home.stop_agent() else { continue };
+                    return self.start(seat).map(|()| true);
                 }
-                _ => self.started = None,
+                Some(Verdict::ReplaceIfUnused) if std::mem::take(&mut may_end_it) => {
+                    self.presence = None;
+                    self.home.end_if_unused();
+                }
+                Some(_) => return Ok(false),
+                None => on_wait().map(|()| thread::sleep(BETWEEN_LOOKS))?,
             }
         }
-        if let Some(seat) = self.home.take_seat()? {
-            self.started = Some(self.start(seat).context("cannot start an agent")?);
+        Ok(true)
+    }
+
+    /// Due whenever no agent answers. Returns whether it has started one, and fails if our last has given up.
+    pub fn ensure_running(&mut self) -> anyhow::Result<bool> {
+        if self.presence.as_ref().is_none_or(is_deleted) {
+            self.presence = Some(enter(&self.key)?.1);
         }
-        Ok(())
-    }
-
-    /// From now on, only leases keep the agent.
-    pub fn rely_on_leases(&mut self) {
-        self.presence = None;
-    }
-
-    /// Tells a job's other nodes that this one needs the registry.
-    fn mark(&self) -> Option<PathBuf> {
-        let node =
-            Digest::of(format!("{:?} {:?}", rustix::system::uname().nodename(), self.home.0).as_bytes());
-        Some(self.registry.as_ref()?.join("nodes").join(node.short()))
-    }
-
-    fn start(&self, seat: File) -> anyhow::Result<Child> {
-        let mut command = Command::new(env::current_exe()?);
-        for (name, _) in env::vars_os() {
-            let setting = name.to_str().and_then(|it| it.strip_prefix("CHAINLOAD_"));
-            if setting.is_some_and(|it| !SETTINGS.contains(&it)) {
-                command.env_remove(name);
+        if let Some(agent) = &mut self.started {
+            let status = agent.try_wait();
+            if matches!(status, Ok(None)) {
+                return Ok(false);
+            }
+            self.started = None;
+            if status.ok().flatten().and_then(|it| it.code()).is_some_and(|it| it != 0) {
+                bail!(
+                    "its agent cannot start: {}",
+                    fs::read_to_string(self.home.log()).unwrap_or_default().trim()
+                );
             }
         }
-        let room = rustix::fs::statvfs(SHARED_MEMORY).map(|it| it.f_blocks * it.f_frsize)?;
-        let half_of_memory = chainload_agent::default_ram_bytes() * 2;
-        let ram_bytes = if room == 0 { half_of_memory } else { half_of_memory.min(room) };
+        self.home.take_seat()?.map_or(Ok(false), |seat| self.start(seat).map(|()| true))
+    }
+
+    fn start(&mut self, seat: File) -> anyhow::Result<()> {
+        let mut command = our_program();
+        for (name, _) in env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"CHAINLOAD_")) {
+            command.env_remove(name);
+        }
         let listen =
-            self.registry.as_ref().and_then(|_| address::for_peers()).unwrap_or(Ipv4Addr::LOCALHOST.into());
-        let defaults = [
-            ("CHAINLOAD_RAM_SIZE", ram_bytes.to_string()),
-            ("CHAINLOAD_LISTEN", SocketAddr::new(listen, 0).to_string()),
-        ];
-        command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
-        command.args(["agent", "--gate=off", "--socket-mode=600", "--sources=hf://,oci://,oci+http://"]);
+            self.job.as_ref().and_then(|_| address::for_peers()).unwrap_or(Ipv4Addr::LOCALHOST.into());
+        command.env("CHAINLOAD_LISTEN", SocketAddr::new(listen, 0).to_string());
+        command.envs(self.terms.settings.clone()).env(RAM_SIZE, self.terms.ram_bytes.to_string());
+        command.args(["agent", "--gate=off", "--socket-mode=600", "--sources", self.sources]);
         command.arg("--socket").arg(self.socket()).arg("--ram-dir").arg(self.home.ram());
-        if let Some(registry) = &self.registry {
-            command
-                .arg("--registry-dir")
-                .arg(registry)
-                .arg("--secret-file")
-                .arg(secret_in(&users_folder()?)?);
+        if let Some(job) = &self.job {
+            let secret = secret_in(&make_users_folder()?)?;
+            command.arg("--registry-dir").arg(&job.registry).arg("--secret-file").arg(secret);
         }
         command.env("CHAINLOAD_STORE", &self.store);
-        command.env(process::KEEP_WARM, self.keep_warm.as_secs_f64().to_string());
+        command.env(process::TERMS, serde_json::to_string(&(&self.terms, self.keep_warm))?);
         command.current_dir("/").stdin(seat).stdout(Stdio::null()).stderr(File::create(self.home.log())?);
-        // SAFETY: the closure makes one system call.
-        unsafe { command.pre_exec(|| rustix::process::setsid().map(drop).map_err(io::Error::from)) };
-        Ok(command.spawn()?)
+        let detach = || {
+            rustix::process::setsid()?;
+            SigSet::empty().thread_set_mask().map_err(io::Error::from)
+        };
+        // SAFETY: the closure makes only system calls.
+        unsafe { command.pre_exec(detach) };
+        self.started = Some(command.spawn().context("cannot start an agent")?);
+        Ok(())
     }
 }
 
-/// A scheduler kills whatever a job leaves, so its agent cannot be left to end by itself.
 impl Drop for OwnAgent {
     fn drop(&mut self) {
         self.presence = None;
-        let (Some(registry), Some(mark)) = (&self.registry, self.mark()) else { return };
-        self.home.end_if_unused();
-        // Only the last node's removal succeeds. One that comes later makes the registry again.
-        if !self.home.0.exists()
-            && fs::remove_dir(&mark).and_then(|()| fs::remove_dir(registry.join("nodes"))).is_ok()
-        {
-            _ = fs::remove_dir_all(registry);
-        }
+        self.job.take().into_iter().for_each(|it| it.end(&self.leases));
     }
 }
 
-pub fn users_folder() -> anyhow::Result<PathBuf> {
-    let chosen = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    let cache = chosen.or_else(|| Some(env::home_dir()?.join(".cache")));
-    let folder = cache.context("there is no home folder for models; set XDG_CACHE_HOME")?.join("chainload");
-    make_private(&folder).map(|()| folder)
+/// By its own name, unless an upgrade has replaced that file.
+pub fn our_program() -> Command {
+    Command::new(env::current_exe().ok().filter(|it| it.exists()).unwrap_or("/proc/self/exe".into()))
 }
 
-fn own_store() -> anyhow::Result<String> {
-    let store = users_folder()?.join("store");
+fn enter(key: &str) -> anyhow::Result<(Home, File)> {
+    Home::enter(key).with_context(|| format!("cannot make a folder in {SHARED_MEMORY} for an agent"))
+}
+
+fn ram_bytes() -> anyhow::Result<u64> {
+    if let Some(size) = env::var_os(RAM_SIZE) {
+        return units::parse_size(&size.to_string_lossy()).map_err(|cause| anyhow!("{RAM_SIZE}: {cause}"));
+    }
+    let room = rustix::fs::statvfs(SHARED_MEMORY).map(|it| it.f_blocks * it.f_frsize)?;
+    let half_of_memory = chainload_agent::default_ram_bytes() * 2;
+    Ok(if room == 0 { half_of_memory } else { half_of_memory.min(room) })
+}
+
+fn settings() -> Vec<(String, String)> {
+    let names = SETTINGS.iter().map(|it| format!("CHAINLOAD_{it}"));
+    names.filter_map(|name| Some((name.clone(), env::var(name).ok()?))).collect()
+}
+
+fn users_folder() -> anyhow::Result<PathBuf> {
+    let chosen = chainload_store::path_in_variable("XDG_CACHE_HOME").filter(|it| it.is_absolute());
+    let cache = chosen.or_else(|| Some(env::home_dir()?.join(".cache")));
+    Ok(cache.context("there is no home folder for models; set XDG_CACHE_HOME")?.join("chainload"))
+}
+
+pub fn make_users_folder() -> anyhow::Result<PathBuf> {
+    users_folder().and_then(|folder| make_private(&folder).map(|()| folder))
+}
+
+/// It may not exist yet.
+pub fn own_store() -> anyhow::Result<PathBuf> {
+    Ok(users_folder()?.join("store"))
+}
+
+fn make_own_store() -> anyhow::Result<String> {
+    let store = own_store()?;
     // An agent takes an empty store for a mount that is missing.
     make_private(&store.join(".chainload"))?;
     store.into_os_string().into_string().ok().context("the path of the cache folder must be UTF-8")

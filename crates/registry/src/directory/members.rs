@@ -37,7 +37,7 @@ static MACHINE: LazyLock<String> =
     LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// What an entry or a mark says.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Card {
     #[serde(flatten)]
     peer: Peer,
@@ -144,8 +144,9 @@ impl<'a> Look<'a> {
     /// frozen between them holds up nobody.
     fn add(&self, folder: &Path, card: &Card) -> io::Result<Entry> {
         let (draft, mut lock) = new_draft(folder)?;
-        lock.lock()?;
-        lock.write_all(&serde_json::to_vec(card)?)?;
+        // Where nothing can be locked, as on Lustre by default, the entry is to everybody as another machine's is.
+        let machine = lock.lock().map_or(Some("none".into()), |()| card.machine.clone());
+        lock.write_all(&serde_json::to_vec(&Card { machine, ..card.clone() })?)?;
         let mut number = 0;
         let (path, earlier) = loop {
             let earlier = paths_in(folder)?;

@@ -12,6 +12,7 @@ mod import;
 mod listing;
 mod oci;
 mod pages;
+mod refetch;
 mod renewable;
 mod spelling;
 mod token;
@@ -23,7 +24,11 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{Response, StatusCode};
 use url::Url;
 
-pub use self::{claim::Claimed, oci::tree};
+pub use self::{
+    claim::Claimed,
+    oci::tree,
+    token::{is_hub_offline, place as path_in_variable},
+};
 use self::{
     hub::HubFile,
     oci::{layer::Layer, repository::Logins},

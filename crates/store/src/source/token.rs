@@ -62,9 +62,15 @@ pub fn variable(name: &str) -> Option<String> {
     Some(env::var_os(name)?.to_string_lossy().trim().to_owned()).filter(|value| !value.is_empty())
 }
 
-/// The path in a variable, which no shell may have expanded.
+/// Whether the hub's own client would make no request.
+pub fn is_hub_offline() -> bool {
+    let given = variable("HF_HUB_OFFLINE").or_else(|| variable("TRANSFORMERS_OFFLINE"));
+    given.is_some_and(|it| ["1", "ON", "YES", "TRUE"].contains(&&*it.to_uppercase()))
+}
+
+/// The path in a variable, which no shell may have expanded. As in the hub's client, a `$NAME` that is not set stays.
 pub fn place(name: &str) -> Option<PathBuf> {
-    let path = variable(name)?;
+    let path = shellexpand::env_with_context_no_errors(&variable(name)?, |it| env::var(it).ok()).into_owned();
     let in_home = path.strip_prefix("~/").zip(env::home_dir()).map(|(below, home)| home.join(below));
     Some(in_home.unwrap_or(path.into()))
 }

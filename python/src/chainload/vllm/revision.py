@@ -27,6 +27,10 @@ def name_versions_in_configs() -> None:
     def finish(config: Any, *args: Any, **kwargs: Any) -> None:
         original(config, *args, **kwargs)
         if revision := revision_of(config.model):
+            if getattr(config, "hf_config_path", None) not in (None, config.model):
+                # vLLM falls back on `revision` for that repository if the hub has not resolved it.
+                resolved = getattr(config, "_hf_config_revision", None)
+                config._hf_config_revision = resolved or config.revision or "main"
             config.revision = revision
             require_guards()
 

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustix::{fs::statfs, io::Errno};
 
 use super::supervisor::keeper::changes;
-use crate::own_agent::OwnAgent;
+use crate::own_agent::minder::Minder;
 
 /// So that a flood holds up no signal.
 const MESSAGES_PER_LOOK: usize = 1024;
@@ -31,8 +31,8 @@ pub struct Held {
     pub leases: Leases,
     /// While there is one, the command has the first lease only on a shelf, and may end it.
     pub release: Option<Release>,
-    /// Dropped after the leases, which would keep it.
-    pub _agent: Option<OwnAgent>,
+    /// For an agent of our own.
+    pub minder: Option<Minder>,
 }
 
 impl Held {
@@ -51,7 +51,13 @@ impl Held {
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
         self.leases.0.failure.lock().take().map_or(Ok(()), Err)?;
-        self.leases.all().iter().try_for_each(|it| it.check())
+        self.judge(Lease::check)
+    }
+
+    fn judge(&self, each: impl Fn(&Lease) -> Result<(), Error>) -> Result<(), Error> {
+        let (leases, all) =
+            (self.leases.all(), |leases: &[Arc<Lease>]| leases.iter().try_for_each(|it| each(it)));
+        self.minder.as_ref().map_or_else(|| all(&leases), |it| it.judge(&leases, all))
     }
 
     /// Due before a success is reported.
@@ -63,7 +69,7 @@ impl Held {
         }
         // First too, since the agent mends the path when it is asked.
         self.check()?;
-        leases.iter().try_for_each(|it| it.look_last()).and_then(|()| self.check())
+        self.judge(Lease::look_last).and_then(|()| self.check())
     }
 }
 
@@ -76,8 +82,8 @@ struct Shared {
     /// Nobody checks the files of these, which may be evicted.
     weak: Mutex<Vec<OwnedFd>>,
     failure: Mutex<Option<Error>>,
-    /// Our end and the keeper's, of the socket for [`changes`].
-    ends: (UnixDatagram, UnixDatagram),
+    /// Our end and the keeper's, of the socket for [`changes`]. A lease that lies unread in the second lasts until it is closed.
+    ends: (UnixDatagram, Mutex<Option<UnixDatagram>>),
     /// Both ends of the socket that is their [shelf](Leases::shelf).
     shelf: Mutex<Option<(UnixDatagram, UnixDatagram)>>,
 }
@@ -86,7 +92,8 @@ impl Leases {
     pub fn new(leases: Vec<Lease>) -> io::Result<Self> {
         let all = Mutex::new(leases.into_iter().map(Arc::new).collect());
         let (weak, failure, shelf) = Default::default();
-        Ok(Self(Arc::new(Shared { all, weak, failure, ends: UnixDatagram::pair()?, shelf })))
+        let ends = UnixDatagram::pair().map(|(ours, keepers)| (ours, Mutex::new(Some(keepers))))?;
+        Ok(Self(Arc::new(Shared { all, weak, failure, ends, shelf })))
     }
 
     /// A socket in which copies of the current leases lie unread. Whoever inherits it keeps them if we and the keeper are
@@ -146,16 +153,23 @@ impl Leases {
     }
 
     pub fn keepers_end(&self) -> RawFd {
-        self.0.ends.1.as_raw_fd()
+        self.0.ends.1.lock().as_ref().expect("it is open until `run` ends").as_raw_fd()
     }
 }
 
 /// A thread that has them may never end.
 impl Drop for Held {
     fn drop(&mut self) {
+        let files = self.leases.all().iter().map(|it| it.file().into()).collect();
         self.leases.0.all.lock().clear();
         self.leases.0.weak.lock().clear();
         self.leases.0.shelf.lock().take();
+        self.leases.0.ends.1.lock().take();
+        self.release = None;
+        // After the leases, which would keep its agent.
+        if let Some(minder) = self.minder.take() {
+            minder.end(files);
+        }
     }
 }
 

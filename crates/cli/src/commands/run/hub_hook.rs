@@ -12,17 +12,20 @@ use std::{
     },
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use chainload_client::Lease;
 use chainload_model::Digest;
 
-use crate::own_agent::users_folder;
+use crate::{bounded::within, own_agent::make_users_folder};
 
 macro_rules! with_text {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../hook/", $name)))),*] };
 }
 
+/// It may be on a mount that hangs.
+const FOR_THE_HOME: Duration = Duration::from_secs(2);
 /// Python begins with the last.
 const FILES: [(&str, &str); 4] = with_text![
     "_chainload_hub/copies.py",
@@ -38,13 +41,14 @@ pub struct Snapshot<'a> {
     pub lease: &'a Lease,
 }
 
-pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<()> {
+/// `links` is where the hook is to make its folders of links, if not beside itself.
+pub fn apply(command: &mut Command, snapshots: &[Snapshot], links: Option<&Path>) -> anyhow::Result<()> {
     let elsewhere = || {
         let name = format!("chainload-by-name-{}", rustix::process::geteuid().as_raw());
         install(chainload_paths::own_folder_in(&env::temp_dir(), &name)?)
     };
-    let (folder, hook) =
-        users_folder().and_then(|it| install(it.join("by-name"))).or_else(|_| elsewhere())?;
+    let at_home = within(Some(FOR_THE_HOME), || install(make_users_folder()?.join("by-name")));
+    let (folder, hook) = at_home.and_then(Result::ok).map_or_else(elsewhere, Ok)?;
     // To Python, an empty entry is the working directory.
     let given = env::var_os("PYTHONPATH").filter(|it| !it.is_empty());
     let others = given.iter().flat_map(env::split_paths).filter(|it| *it != hook);
@@ -58,7 +62,7 @@ pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<()
             "commit": commit,
             "directory": serde_json::to_value(lease.path())?,
             "lease": (number, lock.st_dev, lock.st_ino),
-            "links": serde_json::to_value(&folder)?,
+            "links": serde_json::to_value(links.unwrap_or(&folder))?,
             "run": chainload_paths::unguessable()?,
         });
         // A `run` inside a command adds to the outer one's copies, or replaces the one of that name.

@@ -1,18 +1,30 @@
 //! Which agent `run` turns to: the node's, or [one of its own](crate::own_agent).
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     process,
     time::Duration,
 };
 
-use chainload_client::{AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, RefusalKind, Stage};
+use chainload_client::{
+    AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, Refusal, RefusalKind, Stage,
+};
 
 use super::{
     first_use,
     messages::{detail, explain},
 };
-use crate::{exit, output, own_agent::OwnAgent, progress::Meter, units};
+use crate::{
+    bounded::within,
+    exit, output,
+    own_agent::{OwnAgent, minder::Minder, own_store},
+    progress::Meter,
+    units,
+};
+
+/// For a look at a store that we can do without.
+const FOR_A_GLANCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -37,20 +49,42 @@ pub struct Flags {
 pub struct Node {
     pub client: Client,
     store: Option<String>,
+    is_own_store: bool,
     own_agent: Option<OwnAgent>,
+    has_tried_to_mend: bool,
 }
 
 impl Node {
-    pub fn find(Flags { socket, store, job, keep_warm }: Flags, model: &AnyRef) -> anyhow::Result<Self> {
+    pub fn find(
+        Flags { socket, store, job, keep_warm }: Flags,
+        model: &AnyRef,
+        time_left: impl Fn() -> Option<Duration>,
+        meter: &mut Meter,
+    ) -> anyhow::Result<Self> {
         let (usual, store) = (Path::new(DEFAULT_SOCKET), store.filter(|it| !it.is_empty()));
+        first_use::check_is_no_page(model)?;
         let has_no_fleet = socket.is_none() && store.is_none() && usual.parent().is_some_and(is_absent);
-        if job.is_none() && !(has_no_fleet && first_use::hub_name(model).is_some()) {
+        if job.is_none() && !(has_no_fleet && is_for_the_own_store(model)) {
+            if has_no_fleet {
+                output::note(format_args!(
+                    "this machine has no /run/chainload, so no agent may ever come; without one, give an hf:// name, or --job and --store"
+                ));
+            }
             let client = Client::new(socket.unwrap_or(usual.into())).checking_itself();
-            return Ok(Self { client, store, own_agent: None });
+            return Ok(Self {
+                client,
+                store,
+                is_own_store: false,
+                own_agent: None,
+                has_tried_to_mend: false,
+            });
         }
-        let agent = OwnAgent::join(store.as_deref(), job.as_deref(), keep_warm)?;
-        let client = Client::new(agent.socket()).checking_itself();
-        Ok(Self { client, store: Some(agent.store.clone()), own_agent: Some(agent) })
+        let is_own_store = store.is_none();
+        let found = within(time_left(), move || OwnAgent::find(store.as_deref(), job.as_deref(), keep_warm));
+        let mut agent = found.ok_or_else(|| timed_out("the store, or ~/.cache"))??;
+        join(&mut agent, time_left, meter)?;
+        let (client, store) = (Client::new(agent.socket()).checking_itself(), Some(agent.store.clone()));
+        Ok(Self { client, store, is_own_store, own_agent: Some(agent), has_tried_to_mend: false })
     }
 
     /// With the commit, for an `hf://` name.
@@ -60,26 +94,37 @@ impl Node {
         time_left: impl Fn() -> Option<Duration>,
         meter: &mut Meter,
     ) -> anyhow::Result<(ModelRef, Option<String>)> {
-        let (client, store) = (self.client.clone(), self.store.clone());
-        let is_empty = |folder: &&String| std::fs::read_dir(folder).is_ok_and(|mut it| it.next().is_none());
-        if let Some(folder) = first_use::hub_name(name).and(store.as_ref()).filter(is_empty) {
+        let (client, store, is_own_store) = (self.client.clone(), self.store.clone(), self.is_own_store);
+        let is_empty = |folder: &String| {
+            let folder = folder.clone();
+            glance(move || fs::read_dir(folder).ok().map(|mut it| it.next().is_none())) == Some(true)
+        };
+        if let Some(folder) =
+            first_use::hub_name(name).and(store.as_ref()).filter(|it| !is_own_store && is_empty(it))
+        {
             output::note(format_args!(
                 "if {folder} is a new store, and no missing mount, run `mkdir {folder}/.chainload`"
             ));
         }
-        let mut look_up = || {
+        let mut look_up = |name: &AnyRef| {
             client.resolve_with_commit(name, time_left(), |progress| {
                 meter.show(0, 0, &detail(progress));
                 self.follow(progress);
             })
         };
-        let mut found = look_up();
-        if let (Err(Error::Refused(refusal)), Some(hub_name), Some(store)) =
-            (&found, first_use::hub_name(name), store)
-            && refusal.kind == RefusalKind::UnknownVersion
+        let mut found = look_up(name);
+        if let (Some((repo, revision)), Some(store)) = (first_use::hub_name(name), store)
+            && is_refusal(&found, RefusalKind::UnknownVersion)
         {
-            first_use::publish(hub_name, &store, time_left())?;
-            found = look_up();
+            let (folder, given) = (store.clone(), repo.to_owned());
+            let spelling = glance(move || first_use::spelling_in(folder.as_ref(), &given));
+            let repo = spelling.as_deref().unwrap_or(repo);
+            let name = AnyRef::Movable(format!("hf://{repo}@{revision}"));
+            found = look_up(&name);
+            if is_refusal(&found, RefusalKind::UnknownVersion) {
+                first_use::publish((repo, revision), &store, is_own_store, time_left())?;
+                found = look_up(&name);
+            }
         }
         found.map_err(|error| explain(error, &name.short()))
     }
@@ -94,21 +139,75 @@ impl Node {
         }
     }
 
-    pub fn explain(&self, error: Error, label: &str) -> anyhow::Error {
-        let is_too_large = matches!(&error, Error::Refused(it) if it.kind == RefusalKind::TooLarge);
-        match explain(error, label) {
-            error if is_too_large && self.own_agent.is_some() => error.context(
+    /// Succeeds if a load that has failed thus is worth another try. `commits` are the URLs that our versions came from.
+    pub fn mend<'a>(
+        &mut self,
+        error: Error,
+        commits: impl Iterator<Item = (&'a ModelRef, String)>,
+        time_left: impl Fn() -> Option<Duration>,
+        label: &str,
+    ) -> anyhow::Result<()> {
+        let kind = if let Error::Refused(refusal) = &error { Some(refusal.kind) } else { None };
+        let (Some(agent), false) = (&mut self.own_agent, matches!(error, Error::TimedOut { .. })) else {
+            return Err(explain(error, label));
+        };
+        // A smaller one may have taken its place, or a logout have deleted its tier.
+        if join(agent, &time_left, &mut Meter::new(label))? && kind != Some(RefusalKind::BadSource) {
+            return Ok(());
+        }
+        match kind {
+            Some(RefusalKind::BadSource) if self.is_own_store && !self.has_tried_to_mend => {
+                self.has_tried_to_mend = true;
+                commits.into_iter().try_for_each(|(model, url)| first_use::refetch(&url, model, &agent.store, time_left()))
+            }
+            Some(RefusalKind::TooLarge) => Err(explain(error, label).context(
                 "the model must fit in /dev/shm (in Docker, see --shm-size), and in half of the memory unless CHAINLOAD_RAM_SIZE allows more",
-            ),
-            error => error,
+            )),
+            Some(RefusalKind::Denied) if chainload_store::is_hub_offline() => {
+                Err(explain(error, label).context("HF_HUB_OFFLINE is set, so nothing is read at the hub"))
+            }
+            _ => Err(explain(error, label)),
         }
     }
 
-    /// Due once we have our leases.
-    pub fn into_own_agent(mut self) -> Option<OwnAgent> {
-        self.own_agent.iter_mut().for_each(OwnAgent::rely_on_leases);
-        self.own_agent
+    pub fn links(&self) -> Option<&Path> {
+        self.own_agent.as_ref()?.links()
     }
+
+    /// Due once we have our leases.
+    pub fn into_minder(self, needs_an_agent: bool) -> std::io::Result<Option<Minder>> {
+        self.own_agent.map(|agent| Minder::new(agent, needs_an_agent)).transpose()
+    }
+}
+
+fn join(
+    agent: &mut OwnAgent,
+    time_left: impl Fn() -> Option<Duration>,
+    meter: &mut Meter,
+) -> anyhow::Result<bool> {
+    let awaited = format!("an agent at {}", agent.socket().display());
+    agent.join(|| {
+        meter.show(0, 0, &format!("waiting for {awaited}"));
+        if time_left() == Some(Duration::ZERO) { Err(timed_out(&awaited).into()) } else { Ok(()) }
+    })
+}
+
+pub fn timed_out(awaited: &str) -> Error {
+    Error::TimedOut { last: Progress { waiting_for: Some(awaited.into()), ..Progress::default() } }
+}
+
+/// An `hf://` name, or the exact version that one has printed.
+fn is_for_the_own_store(model: &AnyRef) -> bool {
+    let AnyRef::Version(version) = model.clone() else { return first_use::hub_name(model).is_some() };
+    glance(move || first_use::is_in(&own_store().ok()?, &version).then_some(())).is_some()
+}
+
+fn glance<T: Send + 'static>(look: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
+    within(Some(FOR_A_GLANCE), look).flatten()
+}
+
+fn is_refusal<T>(outcome: &Result<T, Error>, of: RefusalKind) -> bool {
+    matches!(outcome, Err(Error::Refused(Refusal { kind, .. })) if *kind == of)
 }
 
 fn is_absent(path: &Path) -> bool {

@@ -108,6 +108,10 @@ impl Flags {
         }
     }
 
+    pub fn asks_its_agent_later(&self) -> bool {
+        self.middleware().is_some() || self.split
+    }
+
     fn middleware(&self) -> Option<&'static str> {
         self.follow.then_some(FOLLOWER).or(self.adapters.first().map(|_| ADAPTERS))
     }
