@@ -104,8 +104,8 @@ impl Store {
     pub async fn begin_naming(&self, url: &str, is_once: bool) -> Result<Naming, StoreError> {
         let url = canonical(url)?;
         let seen = match Origin::new(self, &url).models().await {
-            Err(error @ (StoreError::Unavailable { .. } | StoreError::Denied { .. })) => return Err(error),
-            // Publishing again is what mends it.
+            Err(error @ StoreError::Denied { .. }) => return Err(error),
+            // Whatever we miss here counts as a rival's, and has the source asked again.
             seen => seen.ok().filter(|_| !is_once).unwrap_or_default(),
         };
         Ok(Naming { url, is_once, seen })

@@ -28,7 +28,7 @@ def test_a_model_is_published_in_azure_and_loaded_from_it(azure, cluster, monkey
     files, store = checkpoint(), "az://models/prefix"
     for path, content in files.items():
         azure.upload_blob(f"prefix/llama/{path}", content)
-    ref = cluster.index("llama", store=store)
+    ref = cluster.index("llama", "--manifests-guarded", store=store)
     short = ref[: len("m@") + 12]
     assert cluster.command("tag", short, "prod", "--store", store).returncode == 0
     assert cluster.command("resolve", "m:prod", "--store", store).stdout.strip() == ref

@@ -20,6 +20,7 @@ def source(request, hub, registry, cluster):
     """Where `FILES` are, and their version."""
     hub.push("org/llama", FILES)
     registry.layers = [(None, test_copying.zstd(archive(FILES)))]
+    cluster.dir.chmod(0o755)
     places = {"hub": "hf://org/llama", "registry": registry.artifact, "folder": cluster.store / "m"}
     return places[request.param], cluster.publish("m", FILES)
 

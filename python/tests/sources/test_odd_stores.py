@@ -38,6 +38,7 @@ def test_a_folders_marker_is_no_file_and_an_empty_file_is_no_marker(cluster):
 
 def test_a_silent_connection_to_a_bucket_is_given_up_and_the_command_goes_on(cluster):
     ref, over = cluster.publish("m", {"w": b"weights"}), threading.Event()
+    cluster.dir.chmod(0o755)
     files = {
         str(it.relative_to(cluster.store)): it.read_bytes() for it in cluster.store.rglob("*") if it.is_file()
     }
@@ -199,7 +200,8 @@ def test_a_workload_logs_in_with_its_token_file(cluster, monkeypatch):
         monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
         monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", logins.url)
         store = f"s3://bucket?endpoint={bucket.url}"
-        assert load(cluster.add_agent(store=store), cluster.index("m", store=store)) == {"w": b"weights"}
+        ref = cluster.index("m", "--manifests-guarded", store=store)
+        assert load(cluster.add_agent(store=store), ref) == {"w": b"weights"}
         assert all("granted" in exchange.headers["Authorization"] for exchange in bucket.log)
 
 
@@ -335,6 +337,7 @@ def test_a_login_that_is_not_found_is_not_taken_for_a_tag_that_is_not(cluster, m
 @pytest.mark.parametrize("fault", ["none", "late listing", "flipped bit"])
 def test_an_upload_that_does_not_read_back_is_not_published(cluster, fault):
     files = {"a.so": bytes(600_000), "a/b": b"x", "a-": b"", "b.so": b"more"}
+    cluster.dir.chmod(0o755)
     ref = cluster.publish("m", files)
 
     def answer(exchange):

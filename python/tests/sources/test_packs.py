@@ -14,7 +14,7 @@ import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails, load
-from conftest import Cluster, known_bug, require
+from conftest import Cluster, require
 from server import Exchange, Server, served
 from test_oci import archive, log_in
 from test_umasks import ACL, OTHER
@@ -210,8 +210,7 @@ def test_a_reader_that_a_buckets_policy_denies_a_file_cannot_read_its_header(clu
     for end in [it[start:] for it in seen for start in range(len(it))]:
         with suppress(zlib.error):
             seen.append(zlib.decompressobj(-15).decompress(end))
-    with known_bug("B2f", "the header shows"):
-        assert not any(b"SECRET" in it for it in seen), "the header shows"
+    assert not any(b"SECRET" in it for it in seen), "the header shows"
 
 
 @pytest.mark.parametrize("flag", ["--pack", "--base={}"])

@@ -23,6 +23,7 @@ def test_a_long_publish_outlasts_an_outage_at_any_step(cluster: Cluster, word: s
         return (503, {}, b"") if ends and time.monotonic() < ends[0] else bucket.answer(exchange)
 
     ref = cluster.publish("m", {"w": WEIGHTS})
+    cluster.dir.chmod(0o755)
     with Bucket({}) as bucket, Server(answer) as gateway:
         store = bucket.store.replace(bucket.url, gateway.url)
         published = cluster.try_index(cluster.store / "m", "--upload", store=store)

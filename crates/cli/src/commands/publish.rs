@@ -38,7 +38,7 @@ pub struct Args {
     // Saves copying a folder into the store by hand; there is no gain to measure. Off, since models are published
     // where they lie, with no second copy. Turn it on for files that are only local, such as a compile cache,
     // and for a source that production should not depend on. See journal/compile-caches.md, and journal/local-users.md for its risks.
-    /// Copy PATH into the store first: a local folder, or a model at a hub or a registry, whose layers are unpacked
+    /// Copy PATH into the store first: a local folder or file, or a model at a hub or a registry, whose layers are unpacked
     #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
     upload: bool,
     // Many jobs that start together download one copy. Off, since publishing again is how a URL follows its branch.
@@ -73,7 +73,7 @@ pub struct Args {
     uploads_guarded: bool,
     // Lets all the store's readers load a private model's manifest. Off, since that shows its file names and headers.
     // Turn it on once the store's rules guard .chainload/, or if those are no secret. See journal/stamps-and-private-manifests.md.
-    /// Confirm that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs credentials
+    /// Confirm that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs credentials. A bucket remembers this for all files that lie in it
     #[arg(long, env = "CHAINLOAD_MANIFESTS_GUARDED", value_parser = BoolishValueParser::new())]
     manifests_guarded: bool,
 }

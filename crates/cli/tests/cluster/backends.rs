@@ -154,8 +154,10 @@ fn load_from(store: &str, root: &Path, spec: Spec) -> Result<()> {
     let (source, shape) = (root.join("m"), Shape::of(1_000_000));
     shape.write(&source)?;
     let cluster = Cluster::start(Spec { agent_args: vec!["--store".into(), store.into()], ..spec })?;
-    let published =
-        cluster.cli(0, &["publish", "m", "--store", store, "--name", "m", "--chunk-size", "64KiB"])?;
+    let published = cluster.cli(
+        0,
+        &["publish", "m", "--store", store, "--name=m", "--chunk-size=64KiB", "--manifests-guarded"],
+    )?;
     assert!(published.status.success(), "{published:?}");
     let reference = String::from_utf8(published.stdout)?.trim().to_owned();
     let model = Model { reference, folder: "m".into(), bytes: shape.bytes, source };

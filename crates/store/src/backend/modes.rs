@@ -4,8 +4,8 @@ use std::{
     collections::BTreeSet,
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
-    path::Path,
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    path::{Path, PathBuf},
 };
 
 use rustix::io::Errno;
@@ -18,6 +18,7 @@ const ALL_READ: u32 = 0o044;
 const OWNER: u32 = 0o600;
 const OWNER_AND_GROUP: u32 = 0o660;
 const ALL: u32 = 0o666;
+const ENTERS: u32 = 0o111;
 const SETS_GROUP: u32 = 0o2000;
 const DEFAULT_ACL: &str = "system.posix_acl_default";
 
@@ -34,9 +35,9 @@ impl Access {
     pub const PUBLIC: Self = Self { mode: ALL, group: 0, widest: ALL };
     pub const PRIVATE: Self = Self { mode: OWNER, group: 0, widest: OWNER };
 
-    /// As for `cp -r`, `top` counts, and the folders above it do not.
-    pub fn of(top: &Path, file: &str) -> io::Result<Self> {
-        Self::through(top, file.as_ref(), Path::new(file).ancestors())
+    /// For a file or a folder under `top`. The folders `above` that count too.
+    pub fn of(top: &Path, file: &str, above: &[PathBuf]) -> io::Result<Self> {
+        Self::through(top, file.as_ref(), Path::new(file).ancestors().chain(above.iter().map(AsRef::as_ref)))
     }
 
     /// For a copy that is under `top` too, and so is shielded by it alike. Links are followed, as they are by reads.
@@ -48,7 +49,9 @@ impl Access {
 
     fn through<'a>(top: &Path, file: &Path, steps: impl Iterator<Item = &'a Path>) -> io::Result<Self> {
         let own = fs::symlink_metadata(top.join(file))?;
-        let (mut mode, group) = (own.mode() & ALL, own.gid());
+        // Of a folder's own rights, only that to list it is left to tell.
+        let (mut mode, group) =
+            (if own.is_dir() { own.mode() & 0o444 | 0o333 } else { own.mode() & ALL }, own.gid());
         for step in steps.map(|it| top.join(it)) {
             let meta = fs::symlink_metadata(&step)?;
             let right = if meta.is_dir() { 0o1 } else { 0o4 };
@@ -56,9 +59,9 @@ impl Access {
             // With an ACL, the group's bits speak of those whom the list names.
             let is_plain = || rustix::fs::lgetxattr(&step, ACL, &mut [0u8; 0]).is_err();
             mode &= match (has_group, have_others) {
-                (true, true) if acl_grants_all(&step, right) => ALL,
-                (true, false) if meta.gid() == group && is_plain() => OWNER_AND_GROUP,
-                _ => OWNER,
+                (true, true) if acl_grants_all(&step, right) => ALL | ENTERS,
+                (true, false) if meta.gid() == group && is_plain() => OWNER_AND_GROUP | 0o110,
+                _ => OWNER | 0o100,
             };
         }
         Ok(Self { mode, group, widest: mode })
@@ -85,9 +88,14 @@ impl Access {
         self.mode & 0o004 != 0
     }
 
+    /// Whether a file with this mode, and no ACL, has readers that we lack.
+    pub fn is_narrower_than(self, mode: u32) -> bool {
+        !self.is_public() && mode & ALL_READ & !self.mode != 0
+    }
+
     /// The umask narrows it further. A group's right passes to the group or the ACL of the store's folder only if the
     /// operator vouches for that folder.
-    pub fn create(self, path: &Path) -> io::Result<File> {
+    fn mode_at(self, path: &Path) -> io::Result<u32> {
         let folder = path.parent().expect("it is in the store");
         fs::create_dir_all(folder)?;
         let of_folder = folder.metadata().map(|it| (it.mode() & SETS_GROUP != 0).then_some(it.gid()))?;
@@ -97,8 +105,21 @@ impl Access {
             Err(Errno::NODATA | Errno::NOTSUP)
         );
         let is_vouched_for = self.widest == ALL && (is_same_group || of_folder.is_some());
-        let keeps_group = self.is_public() || is_same_group && has_no_acl || is_vouched_for;
-        let mode = if keeps_group { self.mode } else { self.mode & OWNER };
+        let is_for_all = self.is_public() || self.mode & 0o001 != 0;
+        Ok(if is_for_all || is_same_group && has_no_acl || is_vouched_for {
+            self.mode
+        } else {
+            self.mode & OWNER
+        })
+    }
+
+    /// Due before anything is put in it, since it shows their names and sizes.
+    pub fn create_folder(self, path: &Path) -> io::Result<()> {
+        fs::DirBuilder::new().recursive(true).mode(self.mode_at(path)? | 0o700).create(path)
+    }
+
+    pub fn create(self, path: &Path) -> io::Result<File> {
+        let mode = self.mode_at(path)?;
         // An earlier try may have left it.
         _ = fs::remove_file(path);
         let file = File::options().write(true).create_new(true).mode(mode | OWNER_READS).open(path)?;
@@ -127,6 +148,29 @@ impl Access {
         }
         Ok(file)
     }
+}
+
+/// Whether two files under `top` are open to the same people.
+pub fn have_same_readers(top: &Path, files: [String; 2]) -> bool {
+    let [one, other] = files.map(|file| {
+        let (access, path) = (Access::below(top, &file).ok()?, top.join(file));
+        let (meta, acl) = (path.metadata().ok()?, attribute(|room| rustix::fs::getxattr(&path, ACL, room)));
+        let closely = (access.mode & ALL_READ, Acl::new(&meta, acl.as_deref()).readers());
+        Some((!access.is_public()).then_some(closely))
+    });
+    one.is_some() && one == other
+}
+
+/// A file's mode. With an ACL, the group's bits speak of those whom that names, and are left out.
+pub fn plain_mode(path: &Path) -> Option<u32> {
+    let has_acl = rustix::fs::lgetxattr(path, ACL, &mut [0u8; 0]).is_ok();
+    Some(fs::symlink_metadata(path).ok()?.mode() & if has_acl { !0o070 } else { !0 })
+}
+
+/// The folders above `source` that may shut out somebody who can reach the `store`, if that is a directory.
+pub fn folders_above(source: &Path, store: Option<&Path>) -> Vec<PathBuf> {
+    let store = store.and_then(|it| it.canonicalize().ok()).unwrap_or_default();
+    source.ancestors().skip(1).filter(|it| !store.starts_with(it)).map(Into::into).collect()
 }
 
 /// Names in the ACL of `copy` the users and groups that can read all these `files`, as far as its mode leaves them out.

@@ -27,6 +27,8 @@ const LOOKUP_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500),
 
 #[derive(Clone)]
 pub struct Remote {
+    /// It may hold secrets.
+    url: Arc<Url>,
     connect: Connect,
     /// Whom it logs in as. A web server may need no login.
     identity: Option<String>,
@@ -47,6 +49,7 @@ impl Remote {
             (matches!(url.scheme(), "http" | "https"), |cause| format!("{name}: {cause}"));
         let (connect, identity): (Connect, _) = if read_only {
             let identity = credential.as_ref().map(|it| it.origin().to_owned());
+            let url = url.clone();
             (Arc::new(move || open_http(&url, credential.clone())), identity)
         } else {
             match bucket::open(&url) {
@@ -55,13 +58,32 @@ impl Remote {
             }
         };
         let client = connect().map_err(failed)?;
-        Ok(Self { connect, identity, name, client, read_only, stall_timeout: StallTimeout::new().into() })
+        Ok(Self {
+            url: url.into(),
+            connect,
+            identity,
+            name,
+            client,
+            read_only,
+            stall_timeout: StallTimeout::new().into(),
+        })
     }
 
     /// Shares the login and what is known of the store's pace, but no connection.
     pub fn reopen(&self) -> Result<Self, String> {
         let client = (self.connect)().map_err(|cause| format!("{}: {cause}", self.name))?;
         Ok(Self { client, ..self.clone() })
+    }
+
+    /// The same bucket, with no login.
+    pub fn as_a_stranger(&self) -> Option<Self> {
+        let mut url = Url::clone(&self.url);
+        url.query_pairs_mut().append_pair("skip_signature", "true");
+        Self::open(url).ok()
+    }
+
+    pub fn logs_in(&self) -> bool {
+        self.identity().is_some_and(|it| it != bucket::NO_LOGIN)
     }
 
     pub fn identity(&self) -> Option<&str> {

@@ -12,7 +12,7 @@ use std::{
 
 use object_store::PutPayload;
 use rustix::{
-    fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr},
+    fs::{Mode, OFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr, open},
     io::Errno,
 };
 
@@ -76,6 +76,18 @@ pub fn announce(path: &Path, bytes: &PutPayload) -> io::Result<()> {
     _ = fs::set_permissions(folder, Permissions::from_mode(mode));
     let open_up = |file: &File| _ = set_mode(file, 0o644);
     through_draft(path, bytes, |draft| File::create_new(draft).inspect(open_up))
+}
+
+/// Gives a file that is more open than `manifest` just that one's readers.
+pub fn narrow(path: &Path, manifest: &Path) -> io::Result<()> {
+    let (Some(old), Some(wanted)) = (look(path)?, look(manifest)?) else { return Ok(()) };
+    if old.mode() & ALL_READ & !wanted.mode() == 0 {
+        return Ok(());
+    }
+    let file = File::from(open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?);
+    _ = fremovexattr(&file, ACL);
+    set_mode(&file, 0o600)?;
+    keep_readers(manifest, &wanted, &file)
 }
 
 /// A publisher that is still at work on one writes it again.

@@ -85,6 +85,11 @@ impl Store {
             Some(largest) if largest.size > 0 => job.run(self.access_to_download(url, &largest.path)).await?,
             _ => Access::PUBLIC,
         };
+        if let (Backend::Directory(directory), false) = (&*self.backend, access.is_public()) {
+            access
+                .create_folder(&directory.root().join(&folder))
+                .map_err(|it| StoreError::from_io(&folder, it))?;
+        }
         let copy = Arc::new(Copy {
             store: self.clone(),
             folder,
@@ -109,8 +114,7 @@ impl Store {
             }
         };
         if outcome.is_err() {
-            let begun = std::mem::take(&mut *copy.files.lock());
-            self.discard(&copy.folder, begun.keys()).await;
+            self.discard(&copy.folder).await;
         }
         let (path, origin) = (copy.folder.clone(), Some((naming, exact)));
         Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origin })

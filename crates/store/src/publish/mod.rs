@@ -5,10 +5,12 @@ mod download;
 mod enter;
 mod hashing;
 mod headers;
+mod narrowing;
 mod pack;
 mod patcher;
 mod privacy;
 mod published;
+mod twin;
 mod upload;
 
 use std::time::Duration;
@@ -47,17 +49,30 @@ impl Store {
         self.index(path, name, selection, chunk_bytes, progress, None).await
     }
 
+    /// If an earlier upload of that name has the same files, that one is published again, and this one is deleted.
     pub async fn publish_upload(
         &self,
         upload: &Upload,
         name: &str,
         selection: &Selection,
-        progress: impl FnMut(u64, u64),
+        mut progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
-        let original = &upload.manifest;
-        let index = self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(upload));
-        let job = Job::of(original.total_bytes());
-        let model = job.run(index).await?;
+        let (job, chunk_bytes) = (Job::of(upload.manifest.total_bytes()), upload.manifest.chunk_bytes());
+        let mut index = async |path: &str| {
+            job.run(self.index(path, name, selection, chunk_bytes, &mut progress, Some(upload))).await
+        };
+        let model = 'published: {
+            for twin in job.run(self.twins_of(upload, name)).await {
+                match index(&twin).await {
+                    Ok(model) => {
+                        self.discard(&upload.path).await;
+                        break 'published model;
+                    }
+                    Err(error) => tracing::warn!("keeping a new copy, since {twin} will not do: {error}"),
+                }
+            }
+            index(&upload.path).await?
+        };
         let Some((naming, exact)) = &upload.origin else { return Ok(model) };
         job.run(self.note_origins(naming, exact, &model)).await
     }
@@ -139,6 +154,7 @@ impl Store {
         }
         let job = job_for(&files);
         if original.is_none() {
+            job.run(self.check_can_describe(path, Some(&listed))).await?;
             job.run(self.vouch_for_files(&files, &location, selection)).await?;
             self.try_a_write(&job).await?;
         }

@@ -6,18 +6,23 @@
 use std::io::ErrorKind;
 
 use chainload_model::{Manifest, ModelRef};
+use futures::{StreamExt, stream};
 use object_store::PutPayload;
 
 use crate::{
     Guarded, Location, Store, StoreError,
     backend::{
         Backend,
+        listed::ListedFile,
         modes::{Access, admit_readers},
     },
     blocking, is_source,
     layout::{OWN_FOLDER, manifest_path, parse_path},
     retrying,
 };
+
+const PROBES_IN_FLIGHT: usize = 16;
+const MAX_WORD_BYTES: usize = 4096;
 
 impl Store {
     pub fn with_guarded(self, guarded: Guarded) -> Self {
@@ -32,24 +37,73 @@ impl Store {
     }
 
     /// Due before `original`, which not everyone may read, is copied.
-    pub(super) fn check_can_upload_private(&self, original: &str) -> Result<(), StoreError> {
-        let refusal = format!(
-            "not everyone may read {original}, and a bucket cannot keep its copy as private; once whoever may read \
-             chainload-uploads/ may read this model, say so with --uploads-guarded"
-        );
-        let has_modes = matches!(&*self.backend, Backend::Directory(_));
-        if self.guarded.uploads || has_modes { Ok(()) } else { Err(StoreError::Invalid(refusal)) }
+    pub(super) async fn check_can_upload_private(&self, original: &str) -> Result<(), StoreError> {
+        if matches!(&*self.backend, Backend::Remote(_)) && !self.guarded.uploads {
+            return Err(StoreError::Invalid(format!(
+                "not everyone may read {original}, and a bucket cannot keep its copy as private; once whoever may read \
+                 chainload-uploads/ may read this model, say so with --uploads-guarded"
+            )));
+        }
+        self.check_can_describe(original, None).await
+    }
+
+    /// Due before a bucket gets the manifest of files that lie in it, or else of a private model's copy. The operator's
+    /// word is kept there, with the store's name, since a copy of the store has another policy.
+    pub(super) async fn check_can_describe(
+        &self,
+        subject: &str,
+        files: Option<&[ListedFile]>,
+    ) -> Result<(), StoreError> {
+        let Backend::Remote(remote) = &*self.backend else { return Ok(()) };
+        let (path, word) =
+            (format!("{OWN_FOLDER}/guarded"), format!("{}\n", remote.name().trim_end_matches('/')));
+        if !remote.logs_in() {
+            return Ok(());
+        }
+        match retrying(|| self.read_whole(&path, MAX_WORD_BYTES)).await {
+            Ok(found) if *found == *word.as_bytes() => return Ok(()),
+            Err(error) if !error.is_permanent() => return Err(error),
+            _ => {}
+        }
+        if self.guarded.manifests {
+            if let Err(error) = self.write(&path, word.into()).await {
+                tracing::warn!("the next publish will need --manifests-guarded too: {error}");
+            }
+            return Ok(());
+        }
+        if let (Some(files), Some(stranger)) = (files, remote.as_a_stranger()) {
+            let is_public = async |file: &ListedFile| {
+                let Ok(path) = parse_path(&file.path) else { return false };
+                match file.size {
+                    0 => retrying(|| stranger.read_start(&path, 0)).await.is_ok(),
+                    _ => retrying(|| stranger.read(&path, 0, 1, |_| {})).await.is_ok(),
+                }
+            };
+            if stream::iter(files).map(is_public).buffer_unordered(PROBES_IN_FLIGHT).all(async |it| it).await
+            {
+                return Ok(());
+            }
+        }
+        Err(StoreError::Invalid(format!(
+            "{subject} needs a login, and the bucket's rules for it may not cover .chainload/, which shows file names, \
+             hashes and headers; once whoever may read that folder may see those of every model in this store, say so \
+             with --manifests-guarded. Once is enough"
+        )))
     }
 
     /// For the copy of `url`. A gated repository shows its card to anyone, so it is the `largest` blob that tells.
     pub(super) async fn access_to_download(&self, url: &str, largest: &str) -> Result<Access, StoreError> {
-        if self.guarded.uploads || self.sources.is_public(largest).await? {
+        let has_modes = matches!(&*self.backend, Backend::Directory(_));
+        let needs_more = matches!(&*self.backend, Backend::Remote(it) if it.logs_in());
+        if self.guarded.uploads && !needs_more || self.sources.is_public(largest).await? {
             return Ok(Access::PUBLIC);
         }
-        self.check_can_upload_private(url)?;
-        tracing::warn!(
-            "{url} could not be read without credentials, so only you can read its copy; if agents run as another user, give --uploads-guarded"
-        );
+        self.check_can_upload_private(url).await?;
+        if has_modes {
+            tracing::warn!(
+                "{url} could not be read without credentials, so only you can read its copy; if agents run as another user, give --uploads-guarded"
+            );
+        }
         Ok(Access::PRIVATE)
     }
 
@@ -71,7 +125,7 @@ impl Store {
     }
 
     /// A manifest has headers, and hashes of small files. So in a directory it is for those who can read the files at
-    /// `place`. One that is there already keeps its readers, who may be loading from another place.
+    /// `place`. One that is there already keeps the readers of its other places.
     pub(super) async fn write_manifest(
         &self,
         model: &ModelRef,
@@ -111,6 +165,10 @@ impl Store {
             }
             found => _ = found?,
         }
+        let excess = Box::pin(self.find_excess(model, manifest, access)).await?;
+        if let Some(excess) = &excess {
+            excess.narrow_manifest(directory, &path, bytes.clone(), access).await?;
+        }
         let mut outcome = admit().await;
         // Only its owner may change an ACL.
         if outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied) && write().await.is_ok()
@@ -123,6 +181,9 @@ impl Store {
                 "{who} may read the files but not their manifest, and so cannot load this version; if your agents are \
                  such, give the folders and the files one group, or give --manifests-guarded, and publish again"
             );
+        }
+        if let Some(excess) = excess {
+            excess.narrow_the_rest(directory, &path).await;
         }
         self.sync(&path).await
     }

@@ -1,6 +1,8 @@
-//! Copies a local folder into the store, for what was not made there, such as an engine's compile cache.
+//! Copies a local folder or file into the store, for what was not made there, such as an engine's compile cache.
 
 use std::{
+    collections::BTreeSet,
+    ffi::OsStr,
     os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::Path,
     time::SystemTime,
@@ -22,7 +24,7 @@ use crate::{
         folder::{is_empty_folder, stamp},
         inside::{open_beneath, open_folder},
         listed::ListedFile,
-        modes::Access,
+        modes::{Access, folders_above},
     },
     blocking,
     gc::Mark,
@@ -50,15 +52,18 @@ pub struct Upload {
 impl Store {
     pub async fn upload(
         &self,
-        folder: &Path,
+        source: &Path,
         name: &str,
         selection: &Selection,
         chunk_bytes: u32,
     ) -> Result<Upload, StoreError> {
         let copy = new_folder_for(name)?;
+        let source = &std::path::absolute(source).map_err(|cause| unreadable(source, cause))?;
+        let only = source.file_name().filter(|_| source.is_file());
+        let folder = source.parent().filter(|_| only.is_some()).unwrap_or(source);
         let folder = &folder.canonicalize().map_err(|cause| unreadable(folder, cause))?;
         let top = open_folder(folder).map_err(|cause| unreadable(folder, cause))?;
-        let files = files_under(folder, selection)?;
+        let files = files_under(folder, only, selection)?;
         let entries =
             Vec::from_iter(files.iter().map(|it| FileEntry { path: it.path.clone(), size: it.size }));
         check(&entries, selection, chunk_bytes)?;
@@ -66,14 +71,19 @@ impl Store {
         let local =
             Self { backend: Backend::Directory(Directory::new(folder.clone())).into(), ..self.clone() };
         local.vouch_for_files(&entries, &Location::default(), selection).await?;
-        let access = |file: &ListedFile| Access::of(folder, &file.path).map_err(|_| changed(&file.path));
-        let accesses = files.iter().map(access).collect::<Result<Vec<_>, _>>()?;
+        let root = if let Backend::Directory(it) = &*self.backend { Some(it.root()) } else { None };
+        let above =
+            if root.is_some() && self.guarded.uploads { Vec::new() } else { folders_above(folder, root) };
+        let access = |path: &str| Access::of(folder, path, &above).map_err(|_| changed(path));
+        let accesses = files.iter().map(|it| access(&it.path)).collect::<Result<Vec<_>, _>>()?;
         if let Some((file, _)) = files.iter().zip(&accesses).find(|(_, access)| !access.is_public()) {
-            self.check_can_upload_private(&file.path)?;
-            if matches!(&*self.backend, Backend::Directory(_)) {
+            let shown = folder.join(&file.path).display().to_string();
+            self.check_can_upload_private(&shown).await?;
+            if root.is_some() {
                 tracing::warn!(
-                    "not everyone may read some files, such as {}; their copies are as private, so check that agents can read them",
-                    file.path
+                    "not everyone may reach or read some files, such as {shown}; their copies are as private, so check \
+                     that agents can read them. With --uploads-guarded, the folders above {} do not count",
+                    folder.display()
                 );
             }
         }
@@ -81,6 +91,14 @@ impl Store {
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
+            let folders = files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1));
+            for (root, inner) in root.into_iter().cycle().zip(BTreeSet::from_iter(folders)) {
+                let access = self.access_to_upload(access(&inner.to_string_lossy())?);
+                let place = root.join(copy).join(inner);
+                blocking(move || access.create_folder(&place))
+                    .await
+                    .map_err(|it| StoreError::from_io(copy, it))?;
+            }
             let hashes = stream::iter(files.iter().zip(accesses)).map(|(file, access)| {
                 self.upload_file(top, copy, file, self.access_to_upload(access), chunk_bytes)
             });
@@ -91,19 +109,20 @@ impl Store {
                     return Err(changed(&file.path));
                 }
             }
-            check_unchanged(&files, &files_under(folder, selection)?)?;
+            check_unchanged(&files, &files_under(folder, only, selection)?)?;
             Manifest::new(chunk_bytes, entries, hashes.concat()).map_err(|cause| unreadable(folder, cause))
         };
         let outcome = upload.await;
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
-            self.discard(copy, files.iter().map(|file| &file.path)).await;
+            self.discard(copy).await;
         }
         outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origin: None })
     }
 
-    pub(super) async fn discard(&self, copy: &str, files: impl Iterator<Item = &String>) {
-        for file in files {
-            _ = self.delete_once(&format!("{copy}/{file}")).await;
+    /// For a copy that we have just made, and not published. A publisher need not be allowed to delete.
+    pub(super) async fn discard(&self, copy: &str) {
+        if let Err(error) = self.delete_folder(copy).await {
+            tracing::warn!("{copy} is not needed, but stays: {error}");
         }
     }
 
@@ -208,9 +227,14 @@ async fn copy_file(
 }
 
 /// Links are refused: the folder may be an engine's to write, and must not lead us to other files.
-fn files_under(folder: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {
+fn files_under(
+    folder: &Path,
+    only: Option<&OsStr>,
+    selection: &Selection,
+) -> Result<Vec<ListedFile>, StoreError> {
     let below = |place: &Path| place.strip_prefix(folder).expect("the walk began there").to_owned();
-    let walk = walkdir::WalkDir::new(folder).min_depth(1).into_iter();
+    let walk = walkdir::WalkDir::new(only.map_or(folder.into(), |it| folder.join(it)));
+    let walk = walk.follow_root_links(false).min_depth(only.is_none().into()).into_iter();
     let mut files = Vec::new();
     for entry in walk.filter_entry(|entry| !selection.rules_out(&below(entry.path()).to_string_lossy())) {
         let entry = entry.map_err(|cause| unreadable(folder, cause))?;

@@ -42,6 +42,10 @@ fn open(root: &Path) -> Store {
     Store::open(root.to_str().unwrap()).unwrap()
 }
 
+fn open_bucket(url: &str) -> Store {
+    Store::open(url).unwrap().with_guarded(chainload_store::Guarded { manifests: true, ..Default::default() })
+}
+
 async fn publish(store: &Store, path: &str, name: &str) -> ModelRef {
     store.publish(path, name, &Selection::default(), CHUNK_BYTES, |_, _| {}).await.unwrap()
 }

@@ -29,7 +29,7 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
     write(&root.path().join("bucket/models/m"), &files);
     write(&root.path().join("bucket/models/m2"), &[("only", vec![1; 10])]);
     write(plain.path(), &files);
-    let store = Store::open(&(serve(root.path()).await + "right")).unwrap();
+    let store = open_bucket(&(serve(root.path()).await + "right"));
 
     let model = publish(&store, "m", "org/m").await;
     assert_eq!(model, publish(&open(plain.path()), plain.path().to_str().unwrap(), "org/m").await);
@@ -58,7 +58,7 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
 async fn a_bucket_keeps_a_pack() {
     let root = tempfile::tempdir().unwrap();
     write(&root.path().join("bucket/models/m"), &[("a", pack::weights(30_000)), ("b", pack::weights(9000))]);
-    let store = Store::open(&(serve(root.path()).await + "right")).unwrap();
+    let store = open_bucket(&(serve(root.path()).await + "right"));
     let model = publish(&store, "m", "m").await;
     store.pack(&model, |_, _| {}).await.unwrap();
     assert_eq!(pack::packed_bytes(&store, &model).await, 39_000);

@@ -24,7 +24,7 @@ use url::Url;
 use self::settings::Settings;
 pub use self::{
     login_error::LoginError,
-    settings::{FIXED_KEY, Outcome},
+    settings::{FIXED_KEY, NO_LOGIN, Outcome},
 };
 
 /// Gives a client with connections of its own. All of a store's clients share one login.
@@ -71,7 +71,7 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
             let login =
                 Arc::new(login::Login::new(builder.clone().build()?.credentials().clone(), begin_again)?);
             let builder = builder.with_credentials(login.clone());
-            let can_change = identity != settings::NO_LOGIN && !identity.starts_with(FIXED_KEY);
+            let can_change = identity != NO_LOGIN && !identity.starts_with(FIXED_KEY);
             let connect = move || {
                 let whole = builder.clone().build()?;
                 let objects = Arc::new(PrefixStore::new(whole.clone(), prefix.clone()));

@@ -81,7 +81,7 @@ impl Bucket {
         });
         let url =
             format!("s3://bucket/{prefix}?endpoint=http://{addr}&access_key_id=me&secret_access_key=right");
-        Gateway { store: Store::open(&url).unwrap(), shared }
+        Gateway { store: open_bucket(&url), shared }
     }
 }
 

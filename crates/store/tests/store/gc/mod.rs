@@ -191,7 +191,7 @@ async fn all_but_the_description_of_a_version_is_freed_in_a_directory_and_in_a_b
     let top = tempfile::tempdir().unwrap();
     let root = top.path().join("bucket/models");
     fs::create_dir_all(&root).unwrap();
-    for store in [open(&root), Store::open(&(s3::serve(top.path()).await + "right")).unwrap()] {
+    for store in [open(&root), open_bucket(&(s3::serve(top.path()).await + "right"))] {
         let model =
             upload(&open(&root), "org/m", &[checkpoint(), vec![("packed", pack::weights(30_000))]].concat())
                 .await;
@@ -289,7 +289,11 @@ async fn a_version_that_is_pinned_after_a_run_was_killed_is_restored_whole_or_fr
         let bucket = gateway::Bucket::new();
         let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
         let model = upload(store, "m", &files_of(1)).await;
+        // A second upload stays only if the first is spoilt.
+        let first = root.join(store.locate(&model).await.unwrap().folder);
+        write(&first, &files_of(2));
         upload(store, "m", &files_of(1)).await;
+        write(&first, &files_of(1));
         fates(store, &ruthless()).await;
         let mut numbers = 0..;
         gateway.plan(gateway::Fault::Hold, move |_, _| numbers.next() == Some(at));

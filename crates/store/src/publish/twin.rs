@@ -1,0 +1,35 @@
+//! Finding an earlier upload of the same files, so that repeating one stores no second copy.
+
+use chainload_model::{Manifest, ModelRef};
+
+use super::upload::Upload;
+use crate::{
+    Location, Store,
+    backend::{Backend, modes::have_same_readers},
+    layout::is_upload,
+    retrying,
+};
+
+impl Store {
+    /// The folders of this version's other uploads that have the same readers. Their bytes are yet to be checked. To miss
+    /// one costs only room.
+    pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<String> {
+        let own = Location { folder: upload.path.clone(), ..Location::default() };
+        let bare = &upload.manifest;
+        let hashes = (0..bare.chunk_count()).map(|id| bare.chunk(id).hash).collect();
+        let bare = Manifest::new(bare.chunk_bytes(), bare.files().to_vec(), hashes)
+            .expect("it is a manifest's parts");
+        let Ok(manifest) = self.add_headers(bare, &own).await else { return Vec::new() };
+        let model = ModelRef { name: name.into(), digest: manifest.digest() };
+        let Ok(record) = retrying(|| self.record(&model)).await else { return Vec::new() };
+        let has_same_readers = |place: &Location| {
+            let Backend::Directory(directory) = &*self.backend else { return true };
+            let mut pairs =
+                manifest.files().iter().map(|file| [place, &own].map(|it| it.path_of(&file.path)));
+            pairs.all(|it| have_same_readers(directory.root(), it))
+        };
+        let uploads =
+            record.places().filter(|it| is_upload(&it.folder) && it.targets.is_empty() && **it != own);
+        uploads.filter(|it| has_same_readers(it)).map(|it| it.folder.clone()).collect()
+    }
+}
