@@ -146,9 +146,18 @@ def test_a_domain_is_made_of_the_given_labels_or_else_of_the_usual_ones(tmp_path
     assert (ran.returncode == 0) == bool(domain)
 
 
-def test_the_values_of_an_older_chart_are_refused_with_the_remedy():
+@pytest.mark.parametrize("lacking", [["gate", "volumes", "rdma"], ["rdma"]], ids=["0.2.0", "0.3.0"])
+def test_the_values_of_an_older_chart_are_refused_with_the_remedy(lacking):
     with pytest.raises(helm.HelmError, match="--reset-then-reuse-values"):
-        render(LEAST | {"gate": None, "volumes": None})
+        render(LEAST | dict.fromkeys(lacking))
+
+
+@pytest.mark.parametrize("size", ["700Gi", 0.5, -1])
+def test_a_size_that_is_no_whole_number_of_gibibytes_is_refused(size):
+    tiers = [{"tiers": {tier: {"gibibytes": size}}} for tier in ["ram", "disk"]]
+    for values in [*tiers, {"resources": {"extraGibibytes": size}}]:
+        with pytest.raises(helm.HelmError, match="ibibytes"):
+            render(LEAST | values)
 
 
 def test_placement_is_the_operators_and_every_alternative_still_needs_a_domain():

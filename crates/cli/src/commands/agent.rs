@@ -193,7 +193,7 @@ struct Transfers {
     // been timed. Turn it on where the network is trusted, and cores limit a load. See journal/rdma.md.
     /// Move chunks by RDMA on these devices, such as mlx5_0,mlx5_1, and by TCP where that fails. It needs --encrypt false [default: off]
     #[arg(long, env = "CHAINLOAD_RDMA", value_name = "DEVICES", value_delimiter = ',')]
-    #[arg(conflicts_with = "max_send_rate", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     rdma: Vec<String>,
 }
 
@@ -247,6 +247,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(
         transfers.rdma.is_empty() || !access.encrypt,
         "RDMA neither encrypts nor authenticates; if the network is trusted, give --encrypt false with --rdma"
+    );
+    // The parser would not see a conflict between the keys of a config file.
+    ensure!(
+        transfers.rdma.is_empty() || transfers.max_send_rate.is_none(),
+        "--rdma cannot be used with --max-send-rate, since the cards would not keep to it"
     );
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();

@@ -23,7 +23,10 @@ fn agents_whose_card_is_missing_relay_by_tcp_and_say_so() -> Result<()> {
 #[test]
 fn rdma_is_refused_on_a_network_that_is_not_trusted_and_with_a_cap_that_it_cannot_keep() -> Result<()> {
     let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
-    let cases: [(&[_], _); 3] = [
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, "rdma = ['mlx5_0']\nencrypt = false\nmax-send-rate = '1GB'")?;
+    let cases: [(&[_], _); 4] = [
+        (&["--config", file.path().to_str().unwrap()], "cannot be used with"),
         (&["--rdma=mlx5_0"], "give --encrypt false"),
         (&["--rdma=mlx5_0", "--encrypt=false", "--max-send-rate=1GB"], "cannot be used with"),
         (&["--rdma=mlx5_0,", "--encrypt=false"], "a value is required"),

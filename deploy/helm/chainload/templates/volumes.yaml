@@ -1,5 +1,5 @@
 {{- /* Helm renders this file first. */}}
-{{- if not (and .Values.gate .Values.volumes) }}
+{{- if not (and .Values.gate .Values.volumes .Values.rdma) }}
 {{- fail "--reuse-values leaves out this chart's new defaults; upgrade with --reset-then-reuse-values" }}
 {{- end }}
 {{- if .Values.volumes.enabled }}
