@@ -28,6 +28,8 @@ const MOST_ALONE: Duration = Duration::from_secs(24);
 /// On a congested path a connection can lose the same packet several times, while a new one gets
 /// through. Short of an outage, TCP gets this much longer to recover.
 const LOSS_FACTOR: u32 = 4;
+/// A read that is dropped may only have met an outage, so those alone never make the next wait beyond `MOST_ALONE`.
+const MOST_UNPROVEN_MS: u64 = MOST_ALONE.as_millis() as u64 / LOSS_FACTOR as u64;
 const OUTAGE_PROBES: u32 = 2;
 const PROBE_GAP: Duration = Duration::from_millis(500);
 /// Lets waiting bytes win against a timer or a probe that woke with them.
@@ -124,7 +126,7 @@ impl StallTimer<'_> {
         self.longest = self.longest.max(began.elapsed());
         outcome.map_err(|_| {
             // From this read's own limit, so that reads which stall together double it only once.
-            self.stall_timeout.limit_ms.fetch_max((self.limit_ms * 2).min(MOST_MS), Relaxed);
+            self.stall_timeout.limit_ms.fetch_max((self.limit_ms * 2).min(MOST_UNPROVEN_MS), Relaxed);
             began.elapsed()
         })
     }
@@ -193,6 +195,17 @@ mod tests {
         stall_timeout.start().finish();
         sleep(LEAST_FOLLOWING).await;
         assert!(stall_timeout.start().wait(pending::<()>(), pending).await.unwrap_err() < MOST_ALONE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_outage_does_not_make_a_read_outlast_it_by_minutes() {
+        let stall_timeout = StallTimeout::new();
+        for _ in 0..10 {
+            stall_timeout.start().wait(pending::<()>(), pending).await.unwrap_err();
+        }
+        let kept =
+            stall_timeout.start().wait(pending::<()>(), || std::future::ready(true)).await.unwrap_err();
+        assert!(kept < MOST_ALONE + SECOND_LOOK * 2, "{kept:?}");
     }
 
     #[tokio::test(start_paused = true)]
