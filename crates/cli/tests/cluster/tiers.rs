@@ -223,3 +223,20 @@ fn a_reader_that_waited_for_another_version_follows_its_own_to_the_accelerator()
     assert!(has_left(Tier::Ram), "it is back in RAM");
     Ok(())
 }
+
+#[test]
+fn a_cancelled_loads_reads_do_not_keep_its_room_from_a_version_on_disk() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: ROOM_FOR_ONE, disk: 3 * ROOM_FOR_ONE };
+    let cluster = Cluster::start(Spec { tiers, ..spec(&[1]) })?;
+    let shape = Shape { files: 1, chunk_bytes: 4 << 20, ..Shape::of(MODEL_BYTES) };
+    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, shape).unwrap());
+    assert!(cluster.cli(0, &["prefetch", &old.reference, "--tier=disk"])?.status.success());
+    let cancelled = cluster.load(0, &new)?;
+    wait_until("it is reading", || cluster.reads(&new).bytes() > MODEL_BYTES / 10)?;
+    // A chunk now takes minutes.
+    let _crawl = cluster.strike(Fault::SlowStorage(0.02), &[0])?;
+    drop(cancelled);
+    let back = cluster.cli(0, &["run", &old.reference, "--timeout=20", "--", "true"])?;
+    assert!(back.status.success(), "{back:?}");
+    Ok(())
+}
