@@ -100,7 +100,13 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     // Whoever waited for this agent may start a load at once, whose roll call must not miss it.
     agent.registry.refresher().refresh().await;
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
-    let copied_uses = crate::history::CopiedUses::start(uses.clone(), agent.registry.clone());
+    let copied_uses =
+        crate::history::CopiedUses::start(agent.me.clone(), uses.clone(), agent.registry.clone());
+    tokio::spawn(crate::history::keep_objecting(
+        uses.clone(),
+        agent.cache.clone(),
+        agent.resolver.store.clone(),
+    ));
     uses.clone().keep_sealed(socket.seal());
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);

@@ -19,6 +19,9 @@ pub struct History {
     /// Of the versions that it was asked about, those that a reader has or may have asked for in their time.
     #[serde(default)]
     pub used: Vec<Digest>,
+    /// The sessions in the registry that this answer accounts for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sessions: Vec<String>,
 }
 
 /// One version's load on one node, however many readers shared it. Its times are seconds since it was asked for.

@@ -48,6 +48,15 @@ pub trait Driver: Send + Sync {
     /// Sets it to `time`, unless it is `enough` already. `name` has up to 64 letters and digits.
     async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError>;
 
+    async fn names_of_uses(&self, _start: &str) -> Result<Vec<String>, RegistryError> {
+        Ok(Vec::new())
+    }
+
+    /// One that is not there is no error.
+    async fn forget_time_of_use(&self, _name: &str) -> Result<(), RegistryError> {
+        Ok(())
+    }
+
     /// For `doctor`. It changes nothing.
     async fn check_may_write(&self) -> Result<(), RegistryError> {
         Ok(())

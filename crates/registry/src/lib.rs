@@ -15,6 +15,7 @@ pub mod memory;
 mod peer;
 mod publisher;
 mod record;
+mod uses;
 
 use std::{
     collections::HashSet,

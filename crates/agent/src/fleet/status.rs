@@ -73,7 +73,7 @@ impl Surveyor {
     pub async fn survey_uses(&self, versions: Vec<(Digest, f64)>, except: &[SocketAddr]) -> FleetStatus {
         let (everyone, detail) = (Targets::default(), Detail::Uses(versions.clone()));
         let survey = self.survey_except(&everyone, &detail, except);
-        let (mut status, copied) = tokio::join!(survey, CopiedUses::among(&self.registry, &versions));
+        let (mut status, copied) = CopiedUses::beside(survey, &self.registry, &versions).await;
         let own = status.nodes.iter_mut().find(|it| it.member == self.me).and_then(|it| it.history.as_mut());
         match (copied, own) {
             (Ok((used, seconds)), Some(own)) => {

@@ -1,7 +1,7 @@
 //! When each version was last asked for. `gc` deletes by this, so where it does not know, it errs towards lately.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fs::{self, File},
     io,
     os::unix::fs::OpenOptionsExt,
@@ -30,6 +30,9 @@ pub struct LastUses {
     known: HashMap<u64, f64>,
     /// Any use that is not known came before this.
     others: f64,
+    /// The [sessions](super::account) of which it has every use.
+    #[serde(default)]
+    pub sessions: BTreeSet<String>,
     #[serde(default)]
     boot: Option<Boot>,
 }
@@ -96,6 +99,7 @@ impl LastUses {
         // No use lies ahead, whatever another's clock said. Our own dates stay, since we write over their file.
         let latest = if is_ours { f64::INFINITY } else { unix_seconds() };
         self.others = self.others.max(other.others.min(latest));
+        self.sessions.append(&mut other.sessions);
         for (key, time) in other.known {
             let last = self.known.entry(key).or_default();
             *last = last.max(time.min(latest));
@@ -170,6 +174,7 @@ impl LastUses {
     /// Anything may have been used until then.
     pub fn handle_gap(&mut self, until: f64) {
         self.others = self.others.max(until);
+        self.sessions.clear();
     }
 
     pub fn is_empty(&self) -> bool {

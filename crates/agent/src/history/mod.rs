@@ -2,12 +2,14 @@
 //!
 //! It takes no samples of its own, but is shown those that a load takes anyway.
 
+mod account;
 mod choice;
 mod copied_uses;
 mod course;
 mod file;
 mod last_uses;
 mod lookups;
+mod objections;
 mod open;
 pub mod seal;
 mod uses;
@@ -42,6 +44,7 @@ use self::{
 };
 pub use self::{
     copied_uses::CopiedUses,
+    objections::keep_objecting,
     uses::{Noted, Uses},
 };
 
@@ -211,12 +214,14 @@ impl Recorder {
             now_unix_seconds: unix_seconds(),
             loads: choice::told(self.records(), name),
             used: Vec::new(),
+            sessions: Vec::new(),
         }
     }
 
     /// Takes versions, each with how many seconds to look back.
     pub fn tell_uses(&self, versions: &[(Digest, f64)]) -> History {
-        History { now_unix_seconds: unix_seconds(), loads: Vec::new(), used: self.uses.among(versions) }
+        let (used, sessions) = (self.uses.among(versions), self.uses.sessions());
+        History { now_unix_seconds: unix_seconds(), loads: Vec::new(), used, sessions }
     }
 
     pub async fn save_before_exit(&self) {

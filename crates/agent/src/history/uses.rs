@@ -5,6 +5,7 @@
 //! finds can only keep more.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -139,9 +140,21 @@ impl Uses {
 
     /// A lease of either kind, or a pin, is a use for as long as it lasts.
     pub fn note_held(&self) {
+        self.held().into_iter().for_each(|it| _ = self.note(it));
+    }
+
+    pub(super) fn held(&self) -> BTreeSet<Digest> {
         let pinned = self.cache.manage().versions().into_iter().filter(|it| it.pinned);
-        let served = self.cache.served().unwrap_or_default();
-        pinned.map(|it| it.model.digest).chain(served).for_each(|it| _ = self.note(it));
+        pinned.map(|it| it.model.digest).chain(self.cache.served().unwrap_or_default()).collect()
+    }
+
+    pub fn sessions(&self) -> Vec<String> {
+        self.last().sessions.iter().cloned().collect()
+    }
+
+    pub(super) fn change_sessions(&self, change: impl FnOnce(&mut BTreeSet<String>)) {
+        change(&mut self.last().sessions);
+        self.note_change();
     }
 
     /// Gives the number of changes so far, once that is no longer `seen`.

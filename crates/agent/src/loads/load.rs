@@ -220,6 +220,14 @@ impl Load {
     }
 
     pub async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
+        self.find_manifest().await.inspect_err(|refusal| {
+            if refusal.kind == RefusalKind::UnknownVersion {
+                self.loader.recorder.uses.retract(self.noted);
+            }
+        })
+    }
+
+    async fn find_manifest(&self) -> Result<Arc<Manifest>, Refusal> {
         if chainload_model::DifferenceName::parse(&self.model.name).is_some() {
             let cause = "that is a delta, and no model";
             return Err(self.loader.refusal(RefusalKind::UnknownVersion, &self.model, cause));
@@ -228,11 +236,7 @@ impl Load {
             Some(manifest) => manifest,
             None => {
                 self.enter(Step::Manifest);
-                self.loader.look_up(&self.model, self.asked).await.inspect_err(|refusal| {
-                    if refusal.kind == RefusalKind::UnknownVersion {
-                        self.loader.recorder.uses.retract(self.noted);
-                    }
-                })?
+                self.loader.look_up(&self.model, self.asked).await?
             }
         };
         // One that was resumed goes on with what was admitted before.

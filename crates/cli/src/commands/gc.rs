@@ -76,6 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         is_too_soon: false,
         deletes_files: args.delete_files,
         is_partial: false,
+        heeds_objections: !args.without_fleet,
     };
     let mut is_known = Ok(());
     let mut is_reached = Ok(());
@@ -103,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 let is_due = |it: &Verdict| it.fate == Fate::Free;
                 if uses.is_registry_new && !policy.is_too_soon && plan.iter().any(is_due) {
                     output::note(
-                        "nothing is freed yet: the registry has recorded uses for less than the grace",
+                        "nothing is freed yet: the registry has had every use for less than the grace",
                     );
                 }
                 policy.is_too_soon |= uses.is_registry_new;

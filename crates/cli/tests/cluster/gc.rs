@@ -365,3 +365,77 @@ fn etcd_keeps_the_uses_of_a_node_that_has_vanished() -> Result<()> {
     assert_eq!(fates(&cluster, &models, &["--at-least=50%"])?, ["restore", "free"]);
     Ok(())
 }
+
+/// `$V` is due, and the registry has had every use for eight days. `node NAME` starts another agent, as `$other`.
+fn script_with_an_old_registry(text: &str) -> Result<()> {
+    let start = r#"
+        await() { until "$@"; do [ $SECONDS -lt 120 ]; sleep 0.05; done; }
+        sessions() { [ $(ls registry/uses | grep -c ^node) = $1 ]; }
+        node() { "$0" agent --node=$1 --socket=$1.socket --listen=127.0.0.1:0 --ram-dir=$1 --ram-size=9MB --state-dir=$1.state \
+                   --gate=off >$1.log 2>&1 & other=$!; await cl ls --socket=$1.socket; }
+        age() { touch -d '8 days ago' registry/uses/since; }
+        fate() { cl gc m --keep=0 --dry-run --json | grep "\"fate\":\"$1\""; }
+        trap '[ -z "$other" ] || kill -9 $other; [ -z "$agent" ] || down; chattr -Rf -i . || true' EXIT
+        export CHAINLOAD_REGISTRY_DIR=registry; retire; up; await sessions 1; await fate wait; age; fate free
+    "#;
+    script(&format!("{start}{text}"))
+}
+
+#[test]
+fn only_a_node_that_vanishes_with_no_last_report_begins_the_grace_again_and_only_once() -> Result<()> {
+    script_with_an_old_registry(
+        r#"node b; await sessions 2; kill -9 $other; wait $other || true; node b; await fate free
+           kill $other; wait $other; sessions 1; await fate free
+           node b; await sessions 2; kill -9 $other; wait $other || true; chattr -Rf -i b || true; rm -rf b b.s*; node b
+           await sessions 3; await fate wait; sessions 2; age; fate free"#,
+    )
+}
+
+#[test]
+fn a_gap_in_the_registrys_history_begins_the_grace_again() -> Result<()> {
+    script_with_an_old_registry(
+        "down; up; fate free; down; touch -d '5 minutes ago' registry/uses/beat; up; fate wait; age; fate free",
+    )
+}
+
+#[test]
+fn a_second_use_is_reported_though_the_first_was_only_seconds_ago() -> Result<()> {
+    script_with_an_old_registry(
+        r#"copy=registry/uses/${V:2:16}; cl run $V -- true; await test -e $copy
+           sleep 2; touch between; sleep 0.1; cl run $V -- true; await test $copy -nt between"#,
+    )
+}
+
+#[test]
+fn a_retired_version_that_another_fleet_serves_is_restored() -> Result<()> {
+    script_with_an_old_registry(
+        r#"CHAINLOAD_REGISTRY_DIR=others node b; cl run $V --socket=b.socket -- true
+           await fate restore; cl gc --keep=0 | grep 'restored: in use'"#,
+    )
+}
+
+#[test]
+fn a_load_that_is_refused_as_unpublished_is_no_use() -> Result<()> {
+    script(
+        "retire; up; mv store/.chainload/versions aside; if cl run $V -- true; then exit 1; fi
+         mv aside store/.chainload/versions; gc | grep ' freed '",
+    )
+}
+
+#[test]
+fn a_restoring_prints_json_and_paths_that_nobody_read_are_listed_again() -> Result<()> {
+    script(
+        r#"retire; [ "$(cl gc --restore $V --json)" = "{\"model\":\"$V\"}" ]; retire
+           mkfifo pipe; exec 3<>pipe 4>pipe 3<&-; gc --without-fleet >&4; gc --without-fleet | grep -x a"#,
+    )
+}
+
+#[test]
+fn a_use_in_another_fleet_counts_though_its_agent_has_since_stopped() -> Result<()> {
+    let outcome = script_with_an_old_registry(
+        r#"CHAINLOAD_REGISTRY_DIR=others node b; cl run $V --socket=b.socket -- true; await fate restore
+           kill $other; wait $other; fate restore || { fate free; echo "it would be" "freed" >&2; exit 1; }"#,
+    );
+    chainload_abilities::known_bug("A112", "it would be freed", || outcome.unwrap());
+    Ok(())
+}

@@ -215,6 +215,20 @@ impl Driver for Directory {
         .await
     }
 
+    async fn names_of_uses(&self, start: &str) -> Result<Vec<String>, RegistryError> {
+        let list = |root: &Path| {
+            let entries = if_there(fs::read_dir(root.join("uses")))?.into_iter().flatten();
+            entries.map(|it| Ok(it?.file_name().to_string_lossy().into_owned())).collect()
+        };
+        let names: Vec<String> = self.look(list).await?;
+        Ok(names.into_iter().filter(|it| it.starts_with(start)).collect())
+    }
+
+    async fn forget_time_of_use(&self, name: &str) -> Result<(), RegistryError> {
+        let path = self.root.join("uses").join(name);
+        self.look(move |_| if_there(fs::remove_file(path)).map(drop)).await
+    }
+
     async fn earlier_rollouts(&self) -> Result<Record, RegistryError> {
         self.look(record::earlier_rollouts).await
     }

@@ -129,6 +129,18 @@ impl Driver for Etcd {
         }
     }
 
+    async fn names_of_uses(&self, start: &str) -> Result<Vec<String>, RegistryError> {
+        let Ranged { kvs, .. } = self.send(RANGE, Range::under(&keys::time_of_use(start))).await?;
+        Ok(kvs
+            .iter()
+            .filter_map(|it| Some(str::from_utf8(&it.key).ok()?.rsplit('/').next()?.into()))
+            .collect())
+    }
+
+    async fn forget_time_of_use(&self, name: &str) -> Result<(), RegistryError> {
+        self.send(DELETE, Delete { key: keys::time_of_use(name) }).await
+    }
+
     /// Deletes a key that is never there. That takes the right to write, and changes nothing.
     async fn check_may_write(&self) -> Result<(), RegistryError> {
         self.send(DELETE, Delete { key: keys::NOTHING.into() }).await

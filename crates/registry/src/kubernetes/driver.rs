@@ -72,6 +72,21 @@ impl Driver for Kubernetes {
         }
     }
 
+    async fn names_of_uses(&self, start: &str) -> Result<Vec<String>> {
+        let shards = Vec::from_iter((0..16).map(|it| self.name(&format!("uses-{it:x}"))));
+        let found = try_join_all(shards.iter().map(|it| ask(self.maps.get_opt(it)))).await?;
+        let names = found.into_iter().filter_map(|it| it?.data).flat_map(BTreeMap::into_keys);
+        Ok(names.filter(|it| it.starts_with(start)).collect())
+    }
+
+    async fn forget_time_of_use(&self, name: &str) -> Result<()> {
+        while let Some(mut map) = ask(self.maps.get_opt(&self.shard(name))).await?
+            && map.data.get_or_insert_default().remove(name).is_some()
+            && !self.put(&map).await?
+        {}
+        Ok(())
+    }
+
     /// As a new agent would. A dry run meets roles, quotas and webhooks, but only a real write reaches the server's storage.
     async fn check_may_write(&self) -> Result<()> {
         let (dry, name) = (PostParams { dry_run: true, ..Default::default() }, self.name("probe"));

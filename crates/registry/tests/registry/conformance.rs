@@ -316,6 +316,14 @@ async fn times_of_use_only_rise_and_outlast_their_writer(service: impl Service) 
     let names = Vec::from_iter((0..256).map(|it| it.to_string()).chain([name]));
     let times = join(&service.backend(), "b1").await.times_of_use(&names).await.unwrap();
     assert_eq!(times, [vec![None; 256], vec![Some(300.0)]].concat());
+    let c1 = join(&service.backend(), "c1").await;
+    for name in ["node1", "node2"] {
+        c1.raise_time_of_use(name, 1.0, 1.0).await.unwrap();
+    }
+    for name in ["node1", "node3"] {
+        c1.forget_time_of_use(name).await.unwrap();
+    }
+    assert_eq!(c1.names_of_uses("node").await.unwrap(), ["node2"]);
 }
 
 #[tokio::test]

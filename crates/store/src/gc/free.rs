@@ -56,7 +56,7 @@ impl Store {
         let (mut leaving, mut paths, mut done) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for (model, record) in surveyor.unfinished() {
             let (mut verdict, is_ours) = (Verdict::of_freed(model, record), due.contains(model));
-            if let Some(reason) = surveyor.objection(model, record) {
+            if let Some(reason) = surveyor.reason_to_spare(model, record) {
                 if reason == Reason::Doubt && !is_ours {
                     continue;
                 }

@@ -8,6 +8,7 @@ mod free;
 mod kept;
 mod marks;
 mod need;
+mod objection;
 mod rule;
 mod survey;
 mod unneeded;

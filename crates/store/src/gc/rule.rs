@@ -25,6 +25,8 @@ pub struct Policy {
     pub deletes_files: bool,
     /// Some nodes were excused from answering, so no upload is deleted.
     pub is_partial: bool,
+    /// Whether a version is in use if an agent of any fleet objects to its freeing.
+    pub heeds_objections: bool,
 }
 
 /// What `gc` does with one version.

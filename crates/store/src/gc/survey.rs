@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Catalog, PublishedVersion, Store, StoreError, VersionRecord,
     inventory::{Entries, warn_of_private},
-    sweep::unix_seconds,
+    retry::retrying,
 };
 
 /// From its beginning, a survey serves for this long, or for this many times as long as one takes.
@@ -96,11 +96,18 @@ impl<'a> Surveyor<'a> {
         }
         let urls = self.store.urls().await?;
         // The fleet is asked about just what is judged, by one reading of the clock.
-        let now = unix_seconds();
+        let now = crate::sweep::unix_seconds();
         self.entries = entries;
         let mut plan = rule::judge(&versions, &urls, &self.policy, now);
         plan.extend(self.unfinished().map(|(model, record)| Verdict::of_freed(model, record)));
         (self.ask)(&plan, &mut self.policy);
+        let is_retired =
+            |it: &&Verdict| matches!(it.fate, Fate::Wait | Fate::Free) && self.policy.heeds_objections;
+        for model in Vec::from_iter(plan.iter().filter(is_retired).map(|it| &it.version.model)) {
+            if retrying(|| self.store.has_objection(model)).await? {
+                self.policy.in_use.insert(model.digest);
+            }
+        }
         let mut verdicts = rule::judge(&versions, &urls, &self.policy, now);
 
         let before = mem::take(&mut self.verdicts);
@@ -194,7 +201,7 @@ impl<'a> Surveyor<'a> {
     }
 
     /// Why a version that is marked as freed must not lose its files yet.
-    pub fn objection(&self, model: &ModelRef, record: &VersionRecord) -> Option<Reason> {
+    pub fn reason_to_spare(&self, model: &ModelRef, record: &VersionRecord) -> Option<Reason> {
         let Policy { in_use, grace, is_too_soon, is_partial, .. } = &self.policy;
         let is_in_doubt = grace.is_none() || *is_too_soon || *is_partial && record.has_upload();
         in_use.contains(&model.digest).then_some(Reason::InUse).or(is_in_doubt.then_some(Reason::Doubt))

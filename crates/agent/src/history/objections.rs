@@ -1,0 +1,80 @@
+//! Objects to the freeing of each retired version that this node uses, for a `gc` that asks another fleet.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_cache::Cache;
+use chainload_client::history::unix_seconds;
+use chainload_model::ModelRef;
+use chainload_store::{Store, StoreError};
+use tokio::time::sleep;
+
+use super::Uses;
+
+/// A record is read again after a quarter of the time for which the version has been watched, within these bounds.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+struct Watched {
+    since: Instant,
+    next_look: Instant,
+    /// In Unix seconds. The record was not retired after any use before this.
+    settled: f64,
+    /// It keeps the store's mount busy, until a `gc` has restored the version.
+    objection: Option<File>,
+}
+
+pub async fn keep_objecting(uses: Arc<Uses>, cache: Cache, store: Store) {
+    let mut all = BTreeMap::<ModelRef, Watched>::new();
+    while store.takes_objections() {
+        sleep(LEAST_PAUSE).await;
+        let (now, cached) = (Instant::now(), cache.models());
+        for model in &cached {
+            all.entry(model.clone()).or_insert(Watched {
+                since: now,
+                next_look: now,
+                settled: 0.0,
+                objection: None,
+            });
+        }
+        if all.values().all(|it| it.next_look > now) {
+            continue;
+        }
+        let (held, mut idle) = (uses.held(), Vec::new());
+        for (model, watched) in all.iter_mut().filter(|it| it.1.next_look <= now) {
+            watched.next_look = now + (watched.since.elapsed() / 4).min(LONGEST_PAUSE);
+            let used = match held.contains(&model.digest) {
+                true => unix_seconds(),
+                false => uses.last().known_of(model.digest).unwrap_or_default(),
+            };
+            if used > watched.settled || watched.objection.is_some() {
+                _ = watched.look(&store, model, used).await;
+            } else if !cached.contains(model) {
+                idle.push(model.clone());
+            }
+        }
+        idle.iter().for_each(|it| _ = all.remove(it));
+    }
+}
+
+impl Watched {
+    async fn look(&mut self, store: &Store, model: &ModelRef, used: f64) -> Result<(), StoreError> {
+        let retired = match store.record(model).await {
+            Err(StoreError::UnknownVersion(_)) => None,
+            record => record?.retired_unix_seconds,
+        };
+        self.settled = self.settled.max(used);
+        // A record has only the second in which it was retired.
+        let objection = match retired.filter(|&it| self.settled >= it as f64 + 1.0) {
+            Some(_) => store.object_to_freeing(model).await?,
+            None => None,
+        };
+        let old = std::mem::replace(&mut self.objection, objection);
+        crate::blocking(move || drop(old)).await;
+        Ok(())
+    }
+}
