@@ -54,6 +54,18 @@ An agent that saw the registry lose it doubted the list of members for 30 s, but
 
 A restore from a backup leaves a record in place, so it is still doubted only by agents that were running. A backup names all members but the newest.
 
+## Following a tag
+
+0.4.0 followed a tag only to a higher move whose history had the fleet's last, by date. A restore, a repeated move or an earlier release's `tag` stopped it for good ([F112](bugs/F112-declared-tag-is-left-behind.md)).
+
+| option | verdict |
+| --- | --- |
+| Follow whatever any agent resolves | A mirror that lags rolls the fleet back every few seconds. |
+| Follow what most stores resolve | It needs a vote among domains, and two stores tie. |
+| **A store may move the tag anywhere once it has been where the fleet is** | Chosen. An agent knows that by having seen it. One that has not needs a higher move, in a store that has the fleet's version. |
+
+An agent that may not follow says so in `status`. That is left for a store which goes back while no agent that reads it is running.
+
 ## What no design can know
 
 - **Two acts in one absence.** A node that is cut off sees the same messages whether its local act came before an order or after it. Only clocks differ between the two, so dates decide there.

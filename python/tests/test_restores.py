@@ -64,7 +64,9 @@ def insist(agent: Agent, *words: str) -> None:
     wait_until(lambda: agent.command(*words).returncode == 0)
 
 
-def test_a_cancellation_ends_a_rollout_that_etcd_has_lost(cluster: Cluster, etcd: Etcd) -> None:
+def test_a_cancellation_that_finds_no_rollout_in_a_restored_etcd_changes_nothing(
+    cluster: Cluster, etcd: Etcd
+) -> None:
     ref, kept = (cluster.publish(it, {"w": it.encode()}) for it in ["m", "kept"])
     starter = etcd.add_agent()
     etcd.back_up()
@@ -76,4 +78,6 @@ def test_a_cancellation_ends_a_rollout_that_etcd_has_lost(cluster: Cluster, etcd
     wait_until(lambda: other.command("prefetch", ref, "--cancel").returncode == 2)
     starter.start()
     wait_until(lambda: wanted(other))
+    assert wanted(other) == [kept, ref]
+    insist(other, "prefetch", ref, "--cancel")
     assert wanted(other) == [kept]

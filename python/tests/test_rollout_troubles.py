@@ -6,7 +6,7 @@ import time
 from typing import Any
 
 import pytest
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from held_store import HeldStore
 from server import Exchange, Server, served
 
@@ -160,5 +160,4 @@ def test_of_two_retries_the_newer_is_staged_though_its_manifest_comes_later(clus
         wait_until(lambda: agent.command("status").stdout.count("cannot stage") == 2)
         mended.set()
         wait_until(lambda: is_ready(agent, new) or "an older rollout" in agent.command("status").stdout)
-        with known_bug("F22b", "the older has its room"):
-            assert is_ready(agent, new), "the older has its room"
+        assert is_ready(agent, new), "the older has its room"

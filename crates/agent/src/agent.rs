@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, bail};
 use chainload_cache::Cache;
 use chainload_client::status::Member;
+use chainload_model::Digest;
 use chainload_registry::{Backend, Peer, Registry, RegistryConfig, RegistryError};
 use chainload_relay::Relay;
 use chainload_store::Store;
@@ -25,6 +26,7 @@ use crate::{
     resolve::Resolver,
     rollout::Rollouts,
     state_dir::{Notes, make_own_dir},
+    wanted::duties::Node,
 };
 
 /// The state is kept on a disk, which may hang.
@@ -107,7 +109,8 @@ impl Agent {
             Recorder::start(cache.clone(), state_dir.ok()),
             config.restore_from_peers,
         ));
-        let order = Order::default();
+        let (order, trusts_the_record) =
+            (Order::default(), security.secret_count() > 0 || !registry.is_shared());
         let rollouts = Arc::new(Rollouts::new(
             me.clone(),
             registry.clone(),
@@ -115,7 +118,7 @@ impl Agent {
             cache.clone(),
             loader.clone(),
             order.clone(),
-            security.secret_count() > 0,
+            trusts_the_record,
         ));
         let uses = loader.recorder.uses.clone();
         let manager =
@@ -146,8 +149,11 @@ impl Agent {
             ration: Default::default(),
             spare_calls: Default::default(),
         };
-        let orders =
-            Orders::new(me.clone(), security.clone(), registry.clone(), cache.clone(), manager.clone());
+        let id =
+            Digest::of(format!("{} in {} on {}", config.tiers.pins.owner, me.domain, addr.ip()).as_bytes())
+                .short();
+        let node = Node { member: me.clone(), id, trusts_the_record };
+        let orders = Orders::new(node, registry.clone(), cache.clone(), manager.clone(), rollouts.clone());
         let commander = Commander {
             me: me.clone(),
             security: security.clone(),

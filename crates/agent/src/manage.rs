@@ -35,6 +35,10 @@ const PAUSES_FOR_ABANDONED_LOADS: [Duration; 8] = [Duration::from_millis(250); 8
 const NAME_TIMEOUT: Duration = Duration::from_secs(8);
 /// A failure, so that any build can show it. Its words are part of the protocol.
 pub const OVERTAKEN: &str = "a later command overtook it; run it again if it is still meant";
+pub const DECLARED: &str =
+    "it is declared with `pin = true`, and stays pinned until you `chainload apply` a file without that";
+/// For a pin that is no longer declared to be released.
+const PAUSES_FOR_A_RELEASE: [Duration; 100] = [Duration::from_millis(50); 100];
 /// Each further try is owed to another's command that went through.
 const MAX_TRIES: usize = 10;
 
@@ -85,7 +89,12 @@ impl Manager {
     }
 
     pub async fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Refusal> {
-        let outcome = until_in_order(|| self.act(action, model, Instant::now())).await.map_err(|error| {
+        let is_misnamed = async || self.cache.manifest(model.digest).is_some() && !self.has(model).await;
+        let act = async || match action == Action::Pin && is_misnamed().await {
+            true => Err(ManageError::NotCached),
+            false => until_in_order(|| self.act(action, model, Instant::now())).await,
+        };
+        let outcome = act().await.map_err(|error| {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_)
@@ -128,8 +137,15 @@ impl Manager {
         model: &ModelRef,
         given: Instant,
     ) -> Result<Outcome, ManageError> {
-        if matches!(action, Action::Pin) {
-            self.learn_name(model).await?;
+        let is_being_released = || {
+            let (cache, digest) = (self.cache.manage(), model.digest);
+            matches!(action, Action::Evict | Action::EvictDryRun)
+                && !cache.operators_pins().contains(&digest)
+                && !self.rollouts.forbids_evicting(digest)
+                && cache.versions().iter().any(|it| it.model.digest == digest && it.pinned)
+        };
+        for pause in PAUSES_FOR_A_RELEASE.into_iter().take_while(|_| is_being_released()) {
+            sleep(pause).await;
         }
         let is_wanted = |load: &LoadState| load.model.digest == model.digest && !load.ends_with_leases;
         for pause in PAUSES_FOR_ABANDONED_LOADS {
@@ -147,19 +163,26 @@ impl Manager {
         self.act_once(action, model, given).await
     }
 
-    /// Loads trust every name that the cache has. If nobody can confirm this one, the version is pinned under those.
-    async fn learn_name(&self, model: &ModelRef) -> Result<(), ManageError> {
+    /// Whether there is anything to pin under this name, which it learns. Loads trust every name that the cache has, so
+    /// if nobody can confirm this one, the version is pinned under those.
+    pub async fn has(&self, model: &ModelRef) -> bool {
         let is_new = !self.cache.models().contains(model);
         if is_new && self.cache.manifest(model.digest).is_none() {
-            return Ok(());
+            return self.cache.models().iter().any(|it| it.digest == model.digest);
         }
         let check = async { if is_new { self.rollouts.check_name(model).await } else { Ok(()) } };
         match timeout(NAME_TIMEOUT, check).await {
             Ok(Ok(())) => self.cache.note_name(model),
-            Ok(Err(Refusal { kind: RefusalKind::UnknownVersion, .. })) => return Err(ManageError::NotCached),
+            Ok(Err(Refusal { kind: RefusalKind::UnknownVersion, .. })) => return false,
             _ => {}
         }
-        Ok(())
+        true
+    }
+
+    /// For a pin that was lost with the node's state. It needs no copy.
+    pub async fn pin_again(&self, model: &ModelRef) -> Result<Outcome, ManageError> {
+        let (manager, model) = (self.cache.manage(), model.clone());
+        chainload_cache::apart(move || manager.pin_again(model)).await?.map(|()| Outcome::Done)
     }
 
     async fn act_once(
@@ -169,8 +192,7 @@ impl Manager {
         given: Instant,
     ) -> Result<Outcome, ManageError> {
         if action == Action::Unpin && self.rollouts.keeps_pinned(model.digest) {
-            let cause = "it is declared with `pin = true`, and stays pinned until you `chainload apply` a file without that";
-            return Ok(Outcome::Failed(cause.into()));
+            return Ok(Outcome::Failed(DECLARED.into()));
         }
         let mut in_order = None;
         if let Some((subject, wish)) = wish_of(action, model.digest) {
@@ -249,7 +271,7 @@ fn check_evictable(
 ) -> Result<(), ManageError> {
     match cache.manage().list().into_iter().find(|version| version.model.digest == digest) {
         Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
-        _ if is_declared => Err(ManageError::Declared),
+        Some(_) if is_declared => Err(ManageError::Declared),
         Some(version) if version.pinned => Err(ManageError::Pinned),
         _ if is_wanted() => Err(ManageError::Loading),
         Some(_) => Ok(()),

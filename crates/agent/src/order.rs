@@ -62,6 +62,15 @@ impl Order {
         *same = Some(given).max(*same);
         Some(Turn { _held: latest })
     }
+
+    /// For a wish that stands for as long as it waits.
+    pub async fn next_turn(&self, subject: Subject, wish: Wish) -> Turn {
+        loop {
+            if let Some(turn) = self.turn(subject, wish, Instant::now()).await {
+                return turn;
+            }
+        }
+    }
 }
 
 impl Subjects {

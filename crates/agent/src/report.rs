@@ -79,6 +79,7 @@ impl Reporter {
             refusals: self.relay.refusals(),
             advice: self
                 .disk_advice()
+                .or_else(|| self.rollouts.advice())
                 .or_else(|| self.relay.lacking_lender())
                 .or_else(|| self.relay.rdma_trouble())
                 .or_else(|| self.loader.slow_disk.advice()),

@@ -1,6 +1,7 @@
 //! What an operator can see and do.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::Arc,
     thread,
@@ -160,6 +161,18 @@ impl Manager {
     /// The same, but it is among [`Self::declared_pins`] unless [`Self::pin`] is called for it, before or after.
     pub fn pin_as_declared(&self, digest: Digest) -> Result<(), ManageError> {
         self.pin_with(digest, move |list, name, now| list.pin_as_declared(digest, name, now))
+    }
+
+    /// Puts back a pin that was confirmed before the list was lost, though there may be no copy by now.
+    pub fn pin_again(&self, ModelRef { name, digest }: ModelRef) -> Result<(), ManageError> {
+        self.change_pins(move |list, _, now| list.command(digest, Some(name), now))
+            .map(|()| self.pins.hold_in(&mut self.ledger.lock()))
+    }
+
+    /// Those that are stored, and that more than a declaration has asked for.
+    pub fn operators_pins(&self) -> BTreeSet<Digest> {
+        let list = &self.pins.view.lock().list;
+        &BTreeSet::from_iter(list.pins().map(|it| it.0)) - &list.declared_pins().collect()
     }
 
     pub fn declared_pins(&self) -> Vec<Digest> {

@@ -189,16 +189,27 @@ impl Client {
     fn ask_within(&self, timeout: Duration, request: Request) -> Result<Reply, Error> {
         let deadline = || self.deadline.into_iter().chain([Instant::now() + timeout]).min();
         let mut connection = Connection::open(&self.socket, deadline())?;
-        let is_prefetch = matches!(request, Request::Prefetch { .. });
-        let is_pin = matches!(request, Request::Pin { .. } | Request::Unpin { .. });
+        let is_long = matches!(request, Request::Prefetch { .. } | Request::Apply { .. });
+        let changes_anything = match &request {
+            Request::Evict { dry_run, .. } => !dry_run,
+            Request::CommandFleet { action, .. } => *action != crate::command::Action::EvictDryRun,
+            Request::Pin { .. }
+            | Request::Unpin { .. }
+            | Request::Forget
+            | Request::CancelPrefetch { .. } => true,
+            _ => is_long,
+        };
         connection.send(request)?;
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
         let mut reply = connection.receive(deadline());
-        while is_prefetch && matches!(reply, Ok(Some(Reply::Progress(_)))) {
+        while is_long && matches!(reply, Ok(Some(Reply::Progress(_)))) {
             reply = connection.receive(deadline());
         }
         match reply.and_then(|reply| reply.ok_or_else(silent)) {
-            Err(Error::NoAgent { .. }) if is_pin => {
+            // The caller knows what its own deadline means.
+            Err(Error::NoAgent { .. })
+                if changes_anything && self.deadline.is_none_or(|it| Instant::now() < it) =>
+            {
                 let cause = "the agent took the command and gave no answer, so it may or may not take effect; repeat it";
                 Err(Refusal::new(RefusalKind::OutcomeUnknown, cause).into())
             }

@@ -31,6 +31,8 @@ const MOST_REST: Duration = Duration::from_secs(2);
 /// Any agent can write a new fleet's first record, and thousands that start together may not hear of it for seconds.
 const MOST_REST_IN_A_CROWD: Duration = Duration::from_secs(60);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
+/// Commands leave this much, so that a full record can be put back, or get another seal or address.
+const SPARE_BYTES: usize = 2000;
 /// Each lost race is another's write that went through.
 const MOST_RACES: u64 = 200;
 
@@ -80,6 +82,10 @@ impl Keeper {
         self.state().replica.record().was_lately_emptied()
     }
 
+    pub fn with_record<T>(&self, read: impl FnOnce(&Record) -> T) -> T {
+        read(self.state.lock().replica.record())
+    }
+
     pub fn number_above(&self, number: u64) {
         self.state.lock().replica.number_above(number);
     }
@@ -104,6 +110,11 @@ impl Keeper {
         for race in 1..=MOST_RACES {
             let stored = self.driver.read().await?;
             let found = self.hear(&stored.text);
+            if found.is_none() && seal::is_unreadable(&stored.text, &self.security) {
+                return Err(RegistryError::Invalid(
+                    "the fleet's record is of a later release; upgrade this agent".into(),
+                ));
+            }
             let earlier =
                 if self.fleet().is_none() { Some(self.driver.earlier_rollouts().await?) } else { None };
             let mut record = self.state().replica.proposal(date(), fastrand::u32(..));
@@ -119,7 +130,10 @@ impl Keeper {
                 return Ok(outcome);
             }
             let text = seal::close(&record, &stored.text, &self.security);
-            if text.len() > seal::MAX_BYTES {
+            let [bytes, before] = [&text, &stored.text].map(|it| it.lines().next().map_or(0, str::len));
+            if bytes >= seal::MAX_BYTES
+                || bytes > before.max(seal::MAX_BYTES - SPARE_BYTES) && !edit.is_empty()
+            {
                 let cause = "the fleet's record has no room; end some rollouts or pins, or name domains instead of nodes";
                 return Err(RegistryError::Invalid(cause.into()));
             }
@@ -153,10 +167,11 @@ impl Keeper {
     fn hear(&self, text: &str) -> Option<Record> {
         let (opened, mut state) = (seal::open(text, &self.security), self.state());
         text.clone_into(&mut state.heard);
-        match &opened {
-            Some(it) => state.replica.hear(&it.record),
-            None => seal::unchecked(text).for_each(|it| state.replica.glimpse(&it)),
+        if state.replica.has_former() {
+            seal::unchecked(text)
+                .for_each(|it| state.replica.glimpse(&it, opened.as_ref().map(|it| &it.record)));
         }
+        opened.iter().for_each(|it| state.replica.hear(&it.record));
         let stored = opened.filter(|it| it.is_fully_sealed).map(|it| (it.record, self.security.seals(b"")));
         if state.stored != stored || self.wishes.borrow().is_none() {
             state.stored = stored;

@@ -37,6 +37,7 @@ use crate::{
     memory::Shelf,
     peer::{MAX_PEERS, check_label, escape, unescape},
     publisher::{Reporter, Term},
+    record::Record,
 };
 pub use crate::{
     driver::{Labels, Roster},
@@ -179,6 +180,16 @@ impl Registry {
     /// `None` until the registry has answered. The last value stands while it is down.
     pub fn watch_wishes(&self) -> watch::Receiver<Option<Wishes>> {
         self.0.keeper.wishes.subscribe()
+    }
+
+    /// As far as this agent knows, even before the registry has answered.
+    pub fn known_wishes(&self) -> Wishes {
+        self.0.keeper.with_record(Record::wishes)
+    }
+
+    /// Of all the edits that this agent has heard of.
+    pub fn highest_number(&self) -> u64 {
+        self.0.keeper.with_record(Record::highest)
     }
 
     /// With every edit that was confirmed before this call, and that the registry or this agent still has.

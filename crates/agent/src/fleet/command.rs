@@ -1,4 +1,4 @@
-//! `pin`, `unpin` and `evict` on many nodes. The asked agent records an order, and then asks each live node how it went.
+//! `pin`, `unpin` and `evict` on many nodes. The asked agent checks an order, records it, and asks each live node how it went.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use chainload_client::{
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 use chainload_wire::Security;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, future::OptionFuture, stream};
 use tokio::time::timeout;
 
 use super::{
@@ -18,12 +18,17 @@ use super::{
     members::Fleet,
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::wanted::{self, Verb};
+use crate::{
+    manage::OVERTAKEN,
+    wanted::{self, Verb},
+};
 
 /// A call that is not picked up by now is dropped.
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cache gives a slow disk 15 s to let go of a version.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
+/// For a node on which something was done just as the command was recorded.
+const MOST_REPEATS: usize = 3;
 
 #[derive(Clone)]
 pub struct Commander {
@@ -42,49 +47,83 @@ impl Commander {
         targets: &Targets,
     ) -> Result<Report, Refusal> {
         let verb = match action {
-            Action::Pin => match self.if_nobody_has(model, targets).await {
-                Some(report) => return Ok(report),
-                None => Some(Verb::Pin),
-            },
-            Action::Unpin => Some(Verb::Unpin),
-            Action::Evict => Some(Verb::Evict),
-            Action::EvictDryRun => None,
+            Action::Pin => Verb::Pin,
+            Action::Unpin => Verb::Unpin,
+            Action::Evict => Verb::Evict,
+            Action::EvictDryRun => {
+                let fleet = Fleet::find(&self.me, &self.registry, targets).await;
+                let outcomes = self.ask_all(&fleet.members, action, model, 0).collect().await;
+                return Ok(report(fleet, outcomes, false));
+            }
         };
-        let mut number = 0;
-        if let Some(verb) = verb {
-            number = self.registry.edit(|edit| wanted::order(edit, verb, model, targets)).await.map_err(
-                |error| {
-                    crate::refusal(
-                        &self.me,
-                        crate::kind_of(&error),
-                        model,
-                        format_args!("fleet commands need the registry, but {error}"),
-                    )
-                },
-            )?;
+        if let Some(report) = self.if_all_refuse(action, model, targets).await {
+            return Ok(report);
         }
+        let record = async |targets: &Targets| {
+            wanted::edit(&self.registry, |edit| wanted::order(edit, verb, model, targets)).await
+        };
+        let number = record(targets).await.map_err(|error| {
+            let cause = format_args!("fleet commands need the registry, but {error}");
+            crate::refusal(&self.me, crate::kind_of(&error), model, cause)
+        })?;
         // Whoever joins after this listing finds the order in the record.
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
-        let outcomes = self.ask_all(&fleet.members, action, model, number).collect().await;
-        let is_recorded = verb.is_some() && self.orders.obeys_by_itself();
-        Ok(Report { outcomes, absent: fleet.absent, is_recorded, registry_error: fleet.doubt })
+        let mut outcomes: Vec<_> = self.ask_all(&fleet.members, action, model, number).collect().await;
+        // Its client is still there, so the command is no earlier than what overtook it.
+        for _ in 0..MOST_REPEATS {
+            let is_overtaken = |it: &(Member, Outcome)| it.1 == Outcome::Failed(OVERTAKEN.into());
+            let members =
+                Vec::from_iter(outcomes.iter().filter(|it| is_overtaken(it)).map(|it| it.0.clone()));
+            let nodes = Vec::from_iter(members.iter().map(|it| it.node.clone()));
+            let again = Targets { domains: Vec::new(), nodes, ..targets.clone() };
+            let Some(Ok(number)) = OptionFuture::from((!members.is_empty()).then(|| record(&again))).await
+            else {
+                break;
+            };
+            outcomes.retain(|it| !is_overtaken(it));
+            outcomes.extend(self.ask_all(&members, action, model, number).collect::<Vec<_>>().await);
+        }
+        let has_rollouts =
+            verb == Verb::Evict && fleet.rollouts.iter().any(|it| it.model.digest == model.digest);
+        if has_rollouts && fleet.doubt.is_none() && outcomes.iter().all(|it| it.1.is_obeyed(action)) {
+            // Failing this they stay listed, and no node stages them.
+            _ = wanted::edit(&self.registry, |edit| wanted::end_evicted(edit, model, targets, number)).await;
+        }
+        Ok(report(fleet, outcomes, self.orders.obeys_by_itself()))
     }
 
-    /// A pin of a version that no node has is a mistake, which must not take effect later.
-    async fn if_nobody_has(&self, model: &ModelRef, targets: &Targets) -> Option<Report> {
+    /// Such a command is not recorded, or it would take effect on nodes that join later.
+    async fn if_all_refuse(&self, action: Action, model: &ModelRef, targets: &Targets) -> Option<Report> {
+        let trial = match action {
+            Action::Pin => Action::Pin,
+            Action::Evict => Action::EvictDryRun,
+            _ => return None,
+        };
+        let refuses = |outcome: &Outcome| match action {
+            Action::Pin => matches!(outcome, Outcome::NotCached | Outcome::NoAnswer),
+            _ => matches!(outcome, Outcome::Leased | Outcome::Pinned),
+        };
+        // This node's word usually spares the rest the question.
+        if targets.include(&self.me) && !refuses(&self.orders.outcome_of(trial, model, 0).await) {
+            return None;
+        }
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
-        let (mut answers, mut outcomes) =
-            (self.ask_all(&fleet.members, Action::EvictDryRun, model, 0), Vec::new());
+        if action == Action::Evict
+            && (fleet.members.is_empty() || !fleet.absent.is_empty() || fleet.doubt.is_some())
+        {
+            return None;
+        }
+        let (mut answers, mut outcomes) = (self.ask_all(&fleet.members, trial, model, 0), Vec::new());
         while let Some(answer) = answers.next().await {
-            outcomes.push(Some(answer).filter(|it| matches!(it.1, Outcome::NotCached | Outcome::NoAnswer))?);
+            outcomes.push(Some(answer).filter(|it| refuses(&it.1))?);
         }
         drop(answers);
         // They were told nothing, so their outcome is known.
         for (_, outcome) in outcomes.iter_mut().filter(|it| it.1 == Outcome::NoAnswer) {
             *outcome = Outcome::Failed("not answering".into());
         }
-        Some(Report { outcomes, absent: fleet.absent, is_recorded: false, registry_error: fleet.doubt })
+        Some(report(fleet, outcomes, false))
     }
 
     fn ask_all(
@@ -127,4 +166,8 @@ impl Commander {
         let is_stranger = (node, domain) != (&self.me.node, &self.me.domain);
         is_stranger.then(|| format!("its address leads to {} in {}", self.me.node, self.me.domain))
     }
+}
+
+fn report(fleet: Fleet, outcomes: Vec<(Member, Outcome)>, is_recorded: bool) -> Report {
+    Report { outcomes, absent: fleet.absent, is_recorded, registry_error: fleet.doubt }
 }

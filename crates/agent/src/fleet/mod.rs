@@ -1,6 +1,7 @@
 //! What one agent asks of many others, on an operator's behalf.
 
 mod command;
+mod marks;
 mod members;
 mod orders;
 mod packing;

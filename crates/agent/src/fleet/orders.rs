@@ -3,35 +3,35 @@
 //! An order is only ever taken from this agent's own registry, so an agent of a copy of that registry commands nobody.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use chainload_cache::{Cache, ManageError, VersionStatus};
 use chainload_client::{
-    ModelRef,
+    ModelRef, Refusal, RefusalKind,
     command::{Action, Outcome},
-    status::Member,
 };
 use chainload_model::Digest;
-use chainload_registry::{Registry, Wishes, memory};
-use chainload_wire::Security;
+use chainload_registry::{Registry, Wishes};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::watch,
     time::{sleep, timeout},
 };
 
+use super::marks::Marks;
 use crate::{
-    manage::{Manager, OVERTAKEN},
+    manage::{DECLARED, Manager, OVERTAKEN},
+    order::{Order, Subject, Turn, Wish},
+    rollout::Rollouts,
     wanted::{
-        Wanted,
-        duties::{Duty, Local, Obeyed},
+        Verb, Wanted,
+        duties::{Duties, Duty, Held, Node},
     },
 };
 
-const NOTE: &str = "obeyed";
 /// Readers and operators change the cache without a word to us.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
@@ -42,20 +42,23 @@ const LOCAL_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Orders {
-    me: Member,
-    security: Security,
+    me: Arc<Node>,
     registry: Registry,
     cache: Cache,
     manager: Manager,
-    obeyed: Mutex<Obeyed>,
-    /// A local act has changed what is obeyed.
-    news: Notify,
-    /// The last try at each version's duty of each kind. It is locked during a try.
-    tries: tokio::sync::Mutex<HashMap<(Digest, Action), Try>>,
-    /// What the folder has, once it has been read. It is locked during a read or a write.
-    saved: Arc<tokio::sync::Mutex<Option<Obeyed>>>,
+    rollouts: Arc<Rollouts>,
+    pub marks: Marks,
+    /// The record as it was last parsed.
+    wanted: Mutex<Parsed>,
+    /// Held for a version's pin or copy, from before an act until it has been marked.
+    turns: Order,
+    /// The last try at each version's duty of each kind.
+    tries: Mutex<HashMap<(Digest, Action), Try>>,
 }
 
+type Parsed = (watch::Receiver<Option<Wishes>>, Option<Arc<Wanted>>);
+
+#[derive(Clone)]
 struct Try {
     number: u64,
     ended: Instant,
@@ -63,198 +66,252 @@ struct Try {
     is_over: bool,
 }
 
+/// The duties at one moment, and what the cache had.
+struct Look {
+    wanted: Arc<Wanted>,
+    duties: Duties,
+    copies: HashMap<Digest, VersionStatus>,
+    /// If so there are only rollouts, and no duty is over.
+    trouble: Option<ManageError>,
+}
+
 impl Orders {
-    pub fn new(me: Member, security: Security, registry: Registry, cache: Cache, manager: Manager) -> Self {
-        let (obeyed, news, tries, saved) = Default::default();
-        Self { me, security, registry, cache, manager, obeyed, news, tries, saved }
+    pub fn new(
+        me: Node,
+        registry: Registry,
+        cache: Cache,
+        manager: Manager,
+        rollouts: Arc<Rollouts>,
+    ) -> Self {
+        let (me, mut wishes) = (Arc::new(me), registry.watch_wishes());
+        wishes.mark_changed();
+        let marks = Marks::new(me.clone(), registry.clone(), cache.manage());
+        let (turns, tries) = Default::default();
+        Self { me, registry, cache, manager, rollouts, marks, wanted: (wishes, None).into(), turns, tries }
     }
 
-    /// Without a secret anybody could have written an order, so only those count that a peer asks about.
     pub fn obeys_by_itself(&self) -> bool {
-        self.security.secret_count() > 0
+        self.me.trusts_the_record
     }
 
-    /// Never returns.
+    /// Never returns. An eviction may wait long for a disk, and holds up no pin or rollout meanwhile.
     pub async fn follow(&self) {
-        while !self.sync().await && !self.saved.try_lock().is_ok_and(|it| it.is_some()) {
-            sleep(BETWEEN_LOOKS).await;
-        }
-        let (mut changes, mut wanted) = (self.registry.watch_wishes(), None);
-        changes.mark_changed();
+        let pins = self.repeat(async || self.catch_up().await);
+        let evictions = self.repeat(async || {
+            let (look, changes) = (self.look()?, self.registry.watch_wishes());
+            for duty in look.duties.evictions.iter().filter(|it| self.is_due(it, &look)) {
+                if !changes.has_changed().unwrap_or(false) {
+                    self.carry_out(duty, false).await;
+                }
+            }
+            Some(look)
+        });
+        tokio::join!(pins, evictions, self.marks.keep());
+    }
+
+    async fn repeat(&self, step: impl AsyncFn() -> Option<Look>) {
+        let (mut changes, mut news) = (self.registry.watch_wishes(), self.marks.watch());
         loop {
-            self.registry.number_above(self.obeyed.lock().latest());
-            if changes.has_changed().unwrap_or(false) {
-                wanted =
-                    changes.borrow_and_update().as_ref().filter(|_| self.obeys_by_itself()).map(Wanted::of);
-            }
-            let duties =
-                wanted.as_ref().map(|it| self.obeyed.lock().review(it, &self.me)).unwrap_or_default();
-            let is_ordered =
-                |digest| wanted.iter().flat_map(|it| &it.orders).any(|it| it.model.digest == digest);
-            self.tries
-                .lock()
-                .await
-                .retain(|key, it| is_ordered(key.0) || it.ended.elapsed() < AFTER_A_FAILURE);
-            let copies = if duties.is_empty() { Vec::new() } else { self.cache.manage().versions() };
-            for duty in &duties {
-                let copy = copies.iter().find(|it| it.model.digest == duty.model.digest);
-                let mut tries = self.tries.lock().await;
-                if changes.has_changed().unwrap_or(false) {
-                    break;
-                }
-                let last = tries.get(&(duty.model.digest, duty.action)).filter(|it| it.number == duty.number);
-                // The listing shows when a lease or a pin has ended. It does not show when anything else has.
-                let last = last.filter(|it| !matches!(it.outcome, Outcome::Leased | Outcome::Pinned));
-                let rests = last.is_some_and(|it| it.ended.elapsed() < AFTER_A_FAILURE);
-                if is_possible(duty, copy) && !rests && !self.obeyed.lock().has(duty) {
-                    self.carry_out(duty, false, &mut tries).await;
-                }
-            }
-            self.sync().await;
+            let is_left =
+                |it: Look| it.trouble.is_some() || it.duties.pins.len() + it.duties.evictions.len() > 0;
+            let has_more = step().await.is_some_and(is_left);
             tokio::select! {
-                _ = changes.changed() => changes.mark_changed(),
-                () = sleep(BETWEEN_LOOKS), if !duties.is_empty() => {}
-                // Hundreds of adapters share a few writes.
-                () = async { self.news.notified().await; sleep(MOMENT).await } => {}
+                _ = changes.changed() => {}
+                // Hundreds of adapters share a few looks.
+                () = async { _ = news.changed().await; sleep(MOMENT).await } => {}
+                () = sleep(BETWEEN_LOOKS), if has_more => {}
             }
         }
     }
 
-    /// What has come of the order with this number, or of a later one like it.
+    /// Sees to the pins, and only then lets the rollouts have the room. `None` until the record is known.
+    async fn catch_up(&self) -> Option<Look> {
+        loop {
+            let look = self.look()?;
+            let due = Vec::from_iter(look.duties.pins.iter().filter(|it| self.is_due(it, &look)));
+            if due.is_empty() {
+                let disputed = self.marks.read(|it| it.disputed().find_map(|it| look.copies.get(&it)));
+                self.rollouts.take_up(&look.duties.rollouts, disputed.map(|it| &it.model));
+                return Some(look);
+            }
+            for duty in due {
+                self.carry_out(duty, false).await;
+            }
+        }
+    }
+
+    fn look(&self) -> Option<Look> {
+        let wanted = {
+            let (changes, wanted) = &mut *self.wanted.lock();
+            if changes.has_changed().unwrap_or(false) {
+                *wanted = changes.borrow_and_update().as_ref().map(|it| Wanted::of(it).into());
+            }
+            wanted.clone()?
+        };
+        let (cache, fleet) = (self.cache.manage(), self.registry.fleet_id()?.0);
+        let trouble = cache.pins_trouble().filter(|it| !matches!(it, ManageError::StateFails(..)));
+        let (copies, pins) = (cache.versions().into_iter(), cache.operators_pins());
+        let copies = HashMap::<_, _>::from_iter(copies.map(|it| (it.model.digest, it)));
+        let held = BTreeMap::from_iter(copies.iter().map(|(digest, it)| {
+            (*digest, Held { model: it.model.clone(), is_pinned: pins.contains(digest) })
+        }));
+        let duties = match trouble {
+            None => self.marks.change(|it| it.review(fleet, &wanted, &self.me, &held)),
+            Some(_) => {
+                let rollouts = self.marks.read(Clone::clone).review(fleet, &wanted, &self.me, &held).rollouts;
+                Duties { rollouts, ..Duties::default() }
+            }
+        };
+        let is_ordered = |digest| wanted.orders.iter().any(|it| it.model.digest == digest);
+        self.tries.lock().retain(|key, it| it.ended.elapsed() < AFTER_A_FAILURE || is_ordered(key.0));
+        Some(Look { wanted, duties, copies, trouble })
+    }
+
+    fn is_due(&self, duty: &Duty, look: &Look) -> bool {
+        let copy = look.copies.get(&duty.model.digest);
+        let is_possible = match duty.action {
+            Action::Pin => copy.is_some() || duty.is_local,
+            Action::Unpin => true,
+            _ => copy.is_none_or(|it| !it.leased && !it.pinned && !it.loading),
+        };
+        // The listing shows when a lease or a pin has ended. It does not show when anything else has.
+        let rests = self.last_try(duty.action, &duty.model).is_some_and(|it| {
+            (it.number, it.is_over) == (duty.number, false)
+                && it.ended.elapsed() < AFTER_A_FAILURE
+                && !matches!(it.outcome, Outcome::Leased | Outcome::Pinned)
+        });
+        self.obeys_by_itself() && is_possible && !rests
+    }
+
+    /// What has come of the order with this number, or of a later one like it. With 0, what would.
     pub async fn outcome_of(&self, action: Action, model: &ModelRef, number: u64) -> Outcome {
         if action == Action::EvictDryRun {
-            return self.act(action, model, Instant::now()).await;
+            return self.act(action, model).await;
+        } else if number == 0 {
+            return if self.manager.has(model).await { Outcome::Done } else { Outcome::NotCached };
         }
-        let has_it = |wishes: &Option<Wishes>| {
-            let orders = wishes.as_ref().map(Wanted::of).unwrap_or_default().orders;
-            orders.iter().any(|it| {
-                it.model.digest == model.digest && it.number >= number && it.targets.include(&self.me)
-            })
+        let find = |wanted: &Wanted| {
+            let mut later = wanted.orders.iter().take_while(|it| it.number >= number);
+            later
+                .find(|it| {
+                    it.model.digest == model.digest && it.local_to.is_none() && self.me.is_meant_by(it)
+                })
+                .cloned()
         };
-        let mut changes = self.registry.watch_wishes();
-        if timeout(MOMENT, changes.wait_for(has_it)).await.is_err() {
+        let has_it =
+            |wishes: &Option<Wishes>| wishes.as_ref().is_some_and(|it| find(&Wanted::of(it)).is_some());
+        if timeout(MOMENT, self.registry.watch_wishes().wait_for(has_it)).await.is_err() {
             _ = timeout(TIMEOUT, self.registry.read_wishes()).await;
         }
-        if !has_it(&changes.borrow()) {
+        _ = tokio::join!(self.registry.remember(), timeout(TIMEOUT, self.marks.settle()));
+        let Some((order, look)) = self.catch_up().await.and_then(|look| Some((find(&look.wanted)?, look)))
+        else {
             return Outcome::Unsure("its registry is out of reach, or has no such order for it".into());
+        };
+        if let Some(trouble) = look.trouble {
+            return Outcome::Unsure(trouble.to_string());
         }
-        tokio::join!(self.registry.remember(), self.sync());
-        let mut tries = self.tries.lock().await;
-        let wanted = changes.borrow().as_ref().map(Wanted::of).unwrap_or_default();
-        self.obeyed.lock().review(&wanted, &self.me);
-        let duties = wanted.duties(&self.me);
-        let duty = duties
-            .iter()
-            .find(|it| (it.model.digest, it.action) == (model.digest, action) && it.number >= number);
-        if let Some(duty) = duty.filter(|it| !self.obeyed.lock().has(it)) {
-            self.carry_out(duty, true, &mut tries).await;
-        }
-        let last = tries.get(&(model.digest, action));
-        match last
-            .filter(|it| it.is_over && duty.is_some_and(|duty| duty.number == it.number))
-            .map(|it| &it.outcome)
+        let mut duties = look.duties.pins.iter().chain(&look.duties.evictions);
+        if let Some(duty) =
+            duties.find(|it| (it.model.digest, it.action) == (model.digest, action) && it.number >= number)
         {
-            None => Outcome::Failed(OVERTAKEN.into()),
-            Some(outcome) if outcome.is_obeyed(action) || self.sync().await => outcome.clone(),
-            Some(Outcome::Failed(cause) | Outcome::Unsure(cause)) => Outcome::Unsure(cause.clone()),
-            Some(_) => Outcome::Unsure("it refuses, but cannot remember that through a restart".into()),
+            self.carry_out(duty, true).await;
+        }
+        // This waits for a try that the node has begun by itself.
+        drop(self.turn(action, model).await);
+        let outcome = match self.last_try(action, model).filter(|it| it.is_over && it.number >= number) {
+            Some(last) => last.outcome,
+            None if action == Action::Unpin && self.me.had_declared(&order, &look.wanted) => {
+                Outcome::Failed(DECLARED.into())
+            }
+            None if action == Action::Evict && self.marks.read(|it| it.has_refused(model.digest, number)) => {
+                Some(self.act(Action::EvictDryRun, model).await)
+                    .filter(|it| *it != Outcome::Done)
+                    .unwrap_or(Outcome::Pinned)
+            }
+            None => return Outcome::Failed(OVERTAKEN.into()),
+        };
+        match outcome {
+            _ if self.marks.save().await || outcome.is_obeyed(action) => outcome,
+            Outcome::Failed(cause) | Outcome::Unsure(cause) => Outcome::Unsure(cause),
+            _ => Outcome::Unsure("it refuses, but cannot remember that through a restart".into()),
         }
     }
 
-    /// Before a local `pin` or `unpin`, which overrides the orders so far.
-    pub async fn make_way_for(&self, act: Local, digest: Digest) {
-        if act == Local::Pin && self.cache.manifest(digest).is_none() {
+    /// A command on this node. It comes after the orders so far, which it overrides only if it succeeds.
+    pub async fn command(&self, action: Action, model: &ModelRef) -> Result<Outcome, Refusal> {
+        // An `unpin` loses to a pin that it has not heard of.
+        let is_in_touch = self.registry.is_connected()
+            && (action != Action::Unpin || timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await.is_ok());
+        _ = timeout(TIMEOUT, self.catch_up()).await;
+        let verb = match action {
+            Action::Pin => Verb::Pin,
+            Action::Unpin => Verb::Unpin,
+            _ => return self.manager.manage(action, model).await,
+        };
+        let turn = self.turn(action, model).await;
+        let outcome = self.manager.manage(action, model).await?;
+        self.marks.note_command(verb, model);
+        drop(turn);
+        if is_in_touch {
+            _ = timeout(LOCAL_TIMEOUT, self.marks.settle()).await;
+        }
+        let cause = "it is done, but after a restart an earlier fleet command may undo it; repeat it";
+        let unsure = || crate::refusal(&self.me.member, RefusalKind::OutcomeUnknown, model, cause);
+        self.marks.save().await.then_some(outcome).ok_or_else(unsure)
+    }
+
+    async fn carry_out(&self, duty: &Duty, is_told: bool) {
+        let _turn = self.turn(duty.action, &duty.model).await;
+        let is_over = || self.marks.read(|it| it.has(duty));
+        // An eviction that the pin has refused must stay so.
+        if is_over() || duty.action == Action::Unpin && (self.marks.save().await, is_over()).1 {
             return;
         }
-        let date = if self.registry.is_shared() { date() } else { 0 };
-        self.registry.number_above(date);
-        if self.registry.is_shared() && self.registry.is_connected() {
-            _ = timeout(LOCAL_TIMEOUT, self.registry.edit(|_| ())).await;
-        }
-        let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of);
-        wanted.inspect(|it| self.obeyed.lock().hear(it));
-        self.obeyed.lock().handle_local(act, digest, date);
-        self.news.notify_one();
-        if self.registry.is_shared() {
-            self.sync().await;
-        }
-    }
-
-    /// A reader's load overrides the evictions so far, unless one is waiting here. It does not wait for the disk.
-    pub fn note_load(&self, digest: Digest) {
-        // A date costs a write to the record, and a node that hears every order needs none.
-        let is_in_touch = self.registry.is_connected() && self.registry.watch_wishes().borrow().is_some();
-        self.obeyed.lock().handle_local(Local::Load, digest, if is_in_touch { 0 } else { date() });
-        self.news.notify_one();
-    }
-
-    async fn carry_out(&self, duty: &Duty, is_told: bool, tries: &mut HashMap<(Digest, Action), Try>) {
-        let given = Instant::now();
-        let mut outcome = self.act(duty.action, &duty.model, given).await;
+        let mut outcome = match duty {
+            Duty { action: Action::Pin, is_local: true, model, .. } => {
+                outcome_of(self.manager.pin_again(model).await)
+            }
+            _ => self.act(duty.action, &duty.model).await,
+        };
         if outcome == Outcome::Loading {
             sleep(MOMENT).await;
-            if !self.obeyed.lock().has(duty) {
-                outcome = self.act(duty.action, &duty.model, given).await;
+            if !is_over() {
+                outcome = self.act(duty.action, &duty.model).await;
             }
         }
-        let is_over = self.obeyed.lock().handle_outcome(duty, &outcome, is_told);
+        let is_over = self.marks.change(|it| it.handle_outcome(duty, &outcome, is_told));
         let last = Try { number: duty.number, ended: Instant::now(), outcome, is_over };
-        tries.insert((duty.model.digest, duty.action), last);
-        self.sync().await;
+        self.tries.lock().insert((duty.model.digest, duty.action), last);
     }
 
-    /// It yields to whatever has been wished on this node since it was `given`.
-    async fn act(&self, action: Action, model: &ModelRef, given: Instant) -> Outcome {
-        match self.manager.act(action, model, given).await {
-            Ok(outcome) => outcome,
-            Err(ManageError::NotCached) => Outcome::NotCached,
-            Err(ManageError::Leased(_)) => Outcome::Leased,
-            Err(ManageError::Pinned | ManageError::Declared) => Outcome::Pinned,
-            Err(ManageError::Loading) => Outcome::Loading,
-            Err(error @ ManageError::OutcomeUnknown(..)) => Outcome::Unsure(error.to_string()),
-            Err(error) => Outcome::Failed(error.to_string()),
+    fn last_try(&self, action: Action, model: &ModelRef) -> Option<Try> {
+        self.tries.lock().get(&(model.digest, action)).cloned()
+    }
+
+    async fn turn(&self, action: Action, model: &ModelRef) -> Turn {
+        let subject = if action == Action::Evict { Subject::Copy } else { Subject::Pin };
+        self.turns.next_turn(subject(model.digest), Wish::Keep).await
+    }
+
+    /// An order's name was checked before it was recorded, so a pin goes by its digest.
+    async fn act(&self, action: Action, model: &ModelRef) -> Outcome {
+        let given = Instant::now();
+        if action == Action::Pin {
+            self.manager.has(model).await;
         }
-    }
-
-    /// Reads what was obeyed before a restart, and writes what has been since. Returns whether the folder has it all.
-    /// If not, those orders are carried out again after a restart.
-    async fn sync(&self) -> bool {
-        let sync = async {
-            let mut saved = self.saved.clone().lock_owned().await;
-            // The folder may be away, or another agent's.
-            if self.cache.manage().pins_trouble().is_some() {
-                return false;
-            }
-            let manager = self.cache.manage();
-            let found = manager.note(NOTE).and_then(|it| memory::decode(&it)).unwrap_or_default();
-            if saved.as_ref() != Some(&found) {
-                self.obeyed.lock().take_in(saved.insert(found));
-            }
-            let obeyed = self.obeyed.lock().clone();
-            if saved.as_ref() != Some(&obeyed) {
-                // It keeps the lock, so that a write that we stop waiting for is not overtaken.
-                let write =
-                    move || manager.set_note(NOTE, memory::encode(&obeyed)).map(|()| *saved = Some(obeyed));
-                if let Err(error) = chainload_cache::apart(write).await.unwrap_or_else(|it| Err(it.into())) {
-                    tracing::warn!(%error, "cannot remember which fleet commands were carried out");
-                    return false;
-                }
-            }
-            true
-        };
-        timeout(TIMEOUT, sync).await.unwrap_or(false)
+        outcome_of(self.manager.act(action, model, given).await)
     }
 }
 
-/// On the scale of the record's numbers.
-fn date() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
-
-fn is_possible(duty: &Duty, copy: Option<&VersionStatus>) -> bool {
-    match duty.action {
-        Action::Pin => copy.is_some(),
-        Action::Unpin => true,
-        Action::Evict | Action::EvictDryRun => copy.is_none_or(|it| !it.leased && !it.pinned && !it.loading),
+fn outcome_of(result: Result<Outcome, ManageError>) -> Outcome {
+    match result {
+        Ok(outcome) => outcome,
+        Err(ManageError::NotCached) => Outcome::NotCached,
+        Err(ManageError::Leased(_)) => Outcome::Leased,
+        Err(ManageError::Pinned | ManageError::Declared) => Outcome::Pinned,
+        Err(ManageError::Loading) => Outcome::Loading,
+        Err(error @ ManageError::OutcomeUnknown(..)) => Outcome::Unsure(error.to_string()),
+        Err(error) => Outcome::Failed(error.to_string()),
     }
 }

@@ -10,96 +10,126 @@ use chainload_client::{
     status::{Declaration, Rollout},
 };
 use chainload_registry::Wishes;
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, stream};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::{info, warn};
 
 use super::Rollouts;
-use crate::wanted::{self, Sighting, Wanted};
+use crate::wanted::{
+    self, Wanted,
+    tags::{Resolved, Sighting, move_tag},
+};
 
-const BETWEEN_LOOKS: Duration = Duration::from_secs(10);
-/// About this many agents of each domain read the tags each time, drawn afresh, so that none is relied on.
-const READERS: usize = 3;
+/// Leaves 3 s of the 10 for the store and the registry.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(7);
+/// The longest-standing agents of each domain read the tags, and so does about one other, drawn afresh each time.
+const SENIOR_READERS: usize = 2;
+const TAGS_AT_ONCE: usize = 32;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+const IS_ELSEWHERE: &str = "the fleet follows a later move of it, or one in another store; use another node, or if the \
+                            store has been restored or replaced, first apply a file without it";
 
 impl Rollouts {
     /// Changes nothing unless storage confirms every version.
     pub async fn apply(&self, models: Vec<Declaration>) -> Result<Vec<Rollout>, Refusal> {
+        let no_registry = |error| {
+            Refusal::new(crate::kind_of(&error), format_args!("apply needs the registry, but {error}"))
+        };
         let (mut rollouts, mut tags) = (Vec::new(), BTreeMap::<_, Sighting>::new());
+        let wishes = self.registry.read_wishes().await.map_err(no_registry)?;
+        let earlier = Wanted::of(&wishes).rollouts.into_iter().filter(|it| it.declared.is_some());
+        let earlier = BTreeSet::from_iter(earlier.map(|it| it.model));
         for Declaration { name, mut model, only, tier, targets, pin } in models {
             if is_movable(&name) {
-                let seen = self
-                    .look_at(&name, &self.registry.read_wishes().await.unwrap_or_default())
-                    .await
-                    .map_err(|it| crate::refusal(&self.me, RefusalKind::Failed, &model, it))?;
-                model = tags.entry(name.clone()).or_insert(seen).model.clone();
+                let seen = self.look_at(&name, &wishes).await;
+                let seen = seen.map_err(|it| crate::refusal(&self.me, RefusalKind::Failed, &model, it))?;
+                model = tags.entry(name.clone()).or_insert(seen).now.model.clone();
             }
-            let (wish, ..) = self.check_wish(model, only, tier, targets).await?;
-            if let Some(trouble) = self.check_published(&wish.model).await? {
-                let cause = format!("storage cannot confirm that it is published ({trouble})");
-                return Err(crate::refusal(&self.me, RefusalKind::Failed, &wish.model, cause));
+            let (wish, manifest, _) = self.check_wish(model, only, tier, targets).await?;
+            let trouble = self.check_published(&wish.model).await?;
+            // Where it would displace nothing, it is left to each target to try.
+            if trouble.is_some() || !earlier.is_empty() && !earlier.contains(&wish.model) {
+                let checked = self.check_files(&wish.model, &manifest, &trouble).await;
+                checked.map_err(|(kind, why)| crate::refusal(&self.me, kind, &wish.model, why))?;
             }
             rollouts.push(Rollout { declared: Some(name), pin, ..wish });
         }
-        let declared = self.registry.edit(|edit| wanted::declare(edit, &rollouts, &tags)).await;
-        let declared = declared.map_err(|error| {
-            Refusal::new(crate::kind_of(&error), format_args!("apply needs the registry, but {error}"))
+        let declared = wanted::edit(&self.registry, |edit| wanted::declare(edit, &rollouts, &tags)).await;
+        let declared = declared.map_err(no_registry)?.map_err(|tag| {
+            Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {IS_ELSEWHERE}", self.me.node))
         })?;
-        declared.map_err(|tag| {
-            let cause = "the fleet follows a later move of it, or one in another store; use another node, or if the store has \
-                         been restored or replaced, first apply a file without it";
-            Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {cause}", self.me.node))
-        })
+        self.agreed.lock().extend(tags.into_iter().map(|(name, seen)| (name, seen.now)));
+        Ok(declared)
     }
 
     /// Nodes stage what the record says, not what their own stores do, so all stage one version. Never returns.
     pub(super) async fn follow_tags(&self) {
+        let mut looks = interval(BETWEEN_LOOKS);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            sleep(BETWEEN_LOOKS).await;
-            let members = self.registry.view().borrow().as_ref().map_or(0, |it| it.members.len());
-            if fastrand::usize(..members.max(1)) >= READERS {
-                continue;
+            looks.tick().await;
+            let members =
+                self.registry.view().borrow().as_ref().map(|it| it.members.clone()).unwrap_or_default();
+            let place = members.iter().position(|it| it.addr == self.me.addr).unwrap_or(0);
+            let wishes = self.registry.watch_wishes().borrow().clone().unwrap_or_default();
+            let names = Wanted::of(&wishes).rollouts.into_iter().filter_map(|it| it.declared);
+            let mut tags = BTreeSet::from_iter(names.filter(|it| is_movable(it)));
+            self.agreed.lock().retain(|name, _| tags.contains(name));
+            if !is_a_reader(place, members.len()) {
+                tags.clear();
             }
-            let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of).unwrap_or_default();
-            let names = wanted.rollouts.into_iter().filter_map(|it| it.declared);
-            for tag in BTreeSet::from_iter(names.filter(|it| is_movable(it))) {
-                if let Err(error) = self.follow_tag(&tag).await {
-                    warn!(%tag, %error, "cannot follow a declared tag; other nodes may");
-                }
-            }
+            let follow = async |tag: String| {
+                let error = self.follow_tag(&tag, &wishes).await.err()?;
+                warn!(%tag, %error, "cannot follow a declared tag; other nodes may");
+                Some(format!("cannot follow the declared tag {tag}: {error}"))
+            };
+            let troubles: Vec<_> =
+                stream::iter(tags).map(follow).buffer_unordered(TAGS_AT_ONCE).collect().await;
+            *self.tag_trouble.lock() = troubles.into_iter().flatten().min();
         }
     }
 
-    async fn follow_tag(&self, tag: &str) -> anyhow::Result<()> {
-        // First, so that a move in between does not make the store seem behind.
-        let wishes = self.registry.watch_wishes().borrow().clone().unwrap_or_default();
-        let seen = self.look_at(tag, &wishes).await?;
+    /// The `wishes` were read first, so that a move in between does not make the store seem behind.
+    async fn follow_tag(&self, tag: &str, wishes: &Wishes) -> anyhow::Result<()> {
+        let Some(fleets) = Resolved::of(tag, wishes) else { return Ok(()) };
+        let seen = self.look_at(tag, wishes).await?;
         anyhow::ensure!(
-            seen.continues(tag, &wishes),
-            "this node's store lacks the move that the fleet follows"
+            seen.may_follow(&fleets),
+            "it is {} here, but {IS_ELSEWHERE}",
+            seen.now.model.short()
         );
-        if wanted::last_move(tag, &wishes).is_some_and(|it| seen.in_store > it) {
-            self.registry.edit(|edit| wanted::move_tag(edit, tag, &seen)).await?;
-            info!(%tag, model = %seen.model.short(), "a declared tag has moved");
+        if seen.is_news(&fleets) {
+            wanted::edit(&self.registry, |edit| move_tag(edit, tag, &seen)).await?;
+            info!(%tag, model = %seen.now.model.short(), "a declared tag has moved");
         }
+        self.agreed.lock().insert(tag.into(), seen.now);
         Ok(())
     }
 
     async fn look_at(&self, name: &str, wishes: &Wishes) -> anyhow::Result<Sighting> {
+        let before = self.agreed.lock().get(name).cloned();
         let look = async {
-            let ((in_store, model), mut history) = (self.store.last_move(name).await?, Vec::new());
-            if let (Ok(tag), 1..) = (name.parse(), in_store) {
-                // As far back as the fleet's move, even if one more is made meanwhile.
-                let most = in_store.saturating_sub(wanted::last_move(name, wishes).unwrap_or(in_store)) + 2;
-                let moves = self.store.history(&tag, most as usize).await?.into_iter();
-                history.extend(moves.filter_map(|it| Some((it.model?, it.unix_seconds))));
-                anyhow::ensure!(history.iter().any(|it| it.0 == model), "it is being moved; try again");
+            let (in_store, model) = self.store.last_move(name).await?;
+            let mut seen = Sighting { now: Resolved { model, in_store }, before, has: None };
+            if let Some(fleets) = Resolved::of(name, wishes).filter(|it| !seen.may_follow(it)) {
+                seen.has = self.store.locate(&fleets.model).await.is_ok().then_some(fleets.model);
             }
-            Ok(Sighting { in_store, model, history })
+            Ok(seen)
         };
         timeout(LOOKUP_TIMEOUT, look).await.map_err(|_| anyhow::anyhow!("the store does not answer"))?
     }
 }
 
+fn is_a_reader(place: usize, members: usize) -> bool {
+    place < SENIOR_READERS || fastrand::usize(..members) == 0
+}
+
 fn is_movable(name: &str) -> bool {
     matches!(name.parse(), Ok(AnyRef::Movable(_)))
+}
+
+#[test]
+fn the_longest_standing_agents_always_read_the_tags() {
+    let rounds = Vec::from_iter((0..1000).map(|_| (0..16).filter(|&it| is_a_reader(it, 16)).count()));
+    assert!(rounds.iter().all(|&it| it >= 2) && (2500..3300).contains(&rounds.iter().sum::<usize>()));
 }

@@ -40,7 +40,7 @@ use self::{
 use crate::{
     loads::{Load, Loader},
     order::{Order, Subject, Wish},
-    wanted::Wanted,
+    wanted::tags::Resolved,
 };
 
 /// Between looks at a staged copy. One takes a `stat` for each file, and all get a hundredth of a core.
@@ -63,6 +63,13 @@ pub struct Rollouts {
     order: Order,
     /// Those that concern this node, newest first.
     ours: Mutex<Vec<Arc<Ours>>>,
+    /// Whether they have been taken from the record yet.
+    is_known: AtomicBool,
+    /// For each declared tag, what this node's store last said that the fleet followed too.
+    agreed: Mutex<HashMap<String, Resolved>>,
+    tag_trouble: Mutex<Option<String>>,
+    /// A version that is kept because a local act and a fleet command did not see each other.
+    disputed: Mutex<Option<ModelRef>>,
     /// Something that the plan rests on has been learnt.
     news: Notify,
     searches: Arc<Semaphore>,
@@ -88,9 +95,9 @@ impl Rollouts {
         cache: Cache,
         loader: Arc<Loader>,
         order: Order,
-        has_secret: bool,
+        may_pin: bool,
     ) -> Self {
-        let may_pin = has_secret || !registry.is_shared();
+        let (is_known, agreed, tag_trouble, disputed) = Default::default();
         let searches = Arc::new(Semaphore::new(SEARCH_BURST));
         Self {
             me,
@@ -100,6 +107,10 @@ impl Rollouts {
             loader,
             order,
             ours: Mutex::default(),
+            is_known,
+            agreed,
+            tag_trouble,
+            disputed,
             news: Notify::new(),
             searches,
             may_pin,
@@ -112,6 +123,13 @@ impl Rollouts {
         let ours = self.ours.lock().clone();
         let staging = |it: Standing| (it.rollout.id.clone(), it.staging(&self.me));
         self.standings(&ours).into_iter().map(staging).collect()
+    }
+
+    /// Where this node is not as the fleet was told to be.
+    pub fn advice(&self) -> Option<String> {
+        let cause = "since a command or load here and a fleet command did not see each other; repeat the one that is meant";
+        let disputed = || Some(format!("it keeps {}, {cause}", self.disputed.lock().as_ref()?.short()));
+        self.tag_trouble.lock().clone().or_else(disputed)
     }
 
     /// Each version that a rollout wants here, and whether it is staged.
@@ -138,9 +156,15 @@ impl Rollouts {
             it.rollout.model.digest == digest && it.heard < given && !self.wants_a_pin(&it.rollout)
         };
         for ours in self.ours.lock().iter().filter(ends) {
-            let cause = "it was evicted before it was staged; prefetch it again";
+            let is_declared = ours.rollout.declared.is_some();
+            let cause = match is_declared {
+                true => "it was evicted; apply its file again",
+                false => "it was evicted before it was staged; prefetch it again",
+            };
             let evicted = crate::refusal(&self.me, RefusalKind::Failed, &ours.rollout.model, cause);
             let mut state = ours.state.lock();
+            // A declared one would seem displaced, and come back.
+            state.outcome.take_if(|_| is_declared);
             state.outcome.get_or_insert(Err(evicted));
             state.retry = None;
         }
@@ -153,47 +177,46 @@ impl Rollouts {
     }
 
     async fn follow_the_plan(self: &Arc<Self>) {
-        let (mut changes, mut tasks) = (self.registry.watch_wishes(), HashMap::new());
-        let mut is_known = false;
-        changes.mark_changed();
+        let mut tasks = HashMap::new();
         loop {
             let has_any = !self.ours.lock().is_empty();
             tokio::select! {
-                changed = changes.changed() => {
-                    changed.expect("the agent keeps its registry");
-                    let wanted = changes.borrow_and_update().as_ref().map(Wanted::of);
-                    is_known = wanted.is_some();
-                    self.take_up(wanted.unwrap_or_default());
-                }
                 () = self.news.notified() => {}
                 () = sleep(BETWEEN_PLANS), if has_any => {}
             }
-            if is_known {
+            if self.is_known.load(Relaxed) {
                 let ours = self.ours.lock().clone();
                 self.plan_pins(&ours);
             }
             let mut earlier = std::mem::take(&mut tasks);
             for ours in self.replan() {
                 let begin = || AbortOnDropHandle::new(tokio::spawn(self.clone().stage(ours.clone())));
-                let running =
-                    earlier.remove(&ours.rollout.id).filter(|it: &AbortOnDropHandle<()>| !it.is_finished());
-                tasks.insert(ours.rollout.id.clone(), running.unwrap_or_else(begin));
+                let key = (ours.rollout.id.clone(), ours.heard);
+                let running = earlier.remove(&key).filter(|it: &AbortOnDropHandle<()>| !it.is_finished());
+                tasks.insert(key, running.unwrap_or_else(begin));
             }
         }
     }
 
-    fn take_up(&self, wanted: Wanted) {
+    /// Takes this node's rollouts, each with whether an eviction has withdrawn it, once the pins before them are in place.
+    pub fn take_up(&self, rollouts: &[(Rollout, bool)], disputed: Option<&ModelRef>) {
+        *self.disputed.lock() = disputed.cloned();
         let mut ours = self.ours.lock();
+        let before = ours.iter().map(|it| (&it.rollout.id, it.is_withdrawn.load(Relaxed)));
+        if self.is_known.swap(true, Relaxed) && before.eq(rollouts.iter().map(|it| (&it.0.id, it.1))) {
+            return;
+        }
         let mut known: HashMap<_, _> = ours.drain(..).map(|it| (it.rollout.id.clone(), it)).collect();
-        for rollout in wanted.rollouts.iter().filter(|it| it.targets.include(&self.me)) {
-            let (is_withdrawn, state) = Default::default();
-            let new =
-                || Arc::new(Ours { rollout: rollout.clone(), heard: Instant::now(), is_withdrawn, state });
-            let it = known.remove(&rollout.id).unwrap_or_else(new);
-            it.is_withdrawn
-                .store(!self.wants_a_pin(rollout) && wanted.has_withdrawn(rollout, &self.me), Relaxed);
+        for (rollout, is_withdrawn) in rollouts.iter().cloned() {
+            // One whose eviction has since been refused begins afresh.
+            let it = known.remove(&rollout.id).filter(|it| is_withdrawn || !it.is_withdrawn.load(Relaxed));
+            let (heard, state) = (Instant::now(), Mutex::default());
+            let it =
+                it.unwrap_or_else(|| Arc::new(Ours { rollout, heard, is_withdrawn: false.into(), state }));
+            it.is_withdrawn.store(is_withdrawn, Relaxed);
             ours.push(it);
         }
+        self.news.notify_one();
     }
 
     /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
@@ -252,11 +275,13 @@ impl Rollouts {
         if !ours.iter().any(|it| it.state.lock().is_due_again()) {
             return;
         }
-        for (it, is_harmless) in ours.iter().zip(self.harmless_retries(ours)) {
-            let mut state = it.state.lock();
+        for (place, is_harmless) in self.harmless_retries(ours).into_iter().enumerate() {
+            let state = ours[place].state.lock().clone();
             if state.is_due_again() && (is_harmless || state.part.is_none()) {
-                state.outcome = None;
-                return;
+                let newer = ours[..place].iter().find(|it| it.state.lock().is_retried_before(&state));
+                if newer.unwrap_or(&ours[place]).state.lock().outcome.take().is_some() {
+                    return;
+                }
             }
         }
     }
@@ -333,7 +358,7 @@ impl Rollouts {
                 Err(refusal) => warn!(rollout = %id, cause = %refusal, "cannot stage"),
             }
             let has_failed = outcome.is_err();
-            ours.state.lock().end_attempt(outcome);
+            ours.state.lock().end_attempt(outcome, ours.rollout.declared.is_some());
             self.news.notify_one();
             if has_failed {
                 return;

@@ -4,7 +4,7 @@
 //! pin is ever released. Until the fleet's record is known, nothing is.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -16,22 +16,31 @@ use tracing::{info, warn};
 
 use super::{
     Ours, Rollouts,
-    plan::{self, Attempt},
+    plan::{self, Attempt, Want},
     standing::Standing,
 };
-use crate::order::{Subject, Wish};
+use crate::{
+    order::{Subject, Wish},
+    wanted::Wanted,
+};
 
 const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
 
 impl Rollouts {
     /// Whether a declaration would pin it again.
     pub fn keeps_pinned(&self, digest: Digest) -> bool {
-        self.to_pin.borrow().iter().flatten().any(|it| it.rollout.model.digest == digest)
+        let has_it = |ours: &Vec<Arc<Ours>>| ours.iter().any(|it| it.rollout.model.digest == digest);
+        self.to_pin.borrow().as_ref().is_none_or(has_it) && self.forbids_evicting(digest)
     }
 
-    /// Whether it is declared with a pin, be that in place yet or not.
+    /// Whether it is declared with a pin, be that in place yet or not. Until the registry answers, as it last was.
     pub fn forbids_evicting(&self, digest: Digest) -> bool {
-        self.ours.lock().iter().any(|it| it.rollout.model.digest == digest && self.wants_a_pin(&it.rollout))
+        let pins =
+            |it: &Rollout| it.model.digest == digest && self.wants_a_pin(it) && it.targets.include(&self.me);
+        match self.is_known.load(Relaxed) {
+            true => self.ours.lock().iter().any(|it| pins(&it.rollout)),
+            false => Wanted::of(&self.registry.known_wishes()).rollouts.iter().any(pins),
+        }
     }
 
     /// Only `apply` ends such a rollout. So a node refuses to evict its version, and no eviction withdraws it.
@@ -49,11 +58,11 @@ impl Rollouts {
             if let Some(disk) = &short_disk {
                 caps.disk_bytes = disk.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk());
             }
-            let is_declared = |digest| declared.iter().any(|it| it.rollout.model.digest == digest);
+            // A pin that only an earlier declaration has asked for is about to be released.
+            let mut pins = self.cache.manage().operators_pins();
+            declared.iter().for_each(|it| _ = pins.remove(&it.rollout.model.digest));
             let copies = self.cache.manage().versions().into_iter();
-            for (tier, bytes) in
-                copies.filter(|it| it.pinned && !is_declared(it.model.digest)).flat_map(|it| it.tiers)
-            {
+            for (tier, bytes) in copies.filter(|it| pins.contains(&it.model.digest)).flat_map(|it| it.tiers) {
                 let cap = match tier {
                     Tier::Accel => &mut caps.accel_bytes,
                     Tier::Ram => &mut caps.ram_bytes,
@@ -62,16 +71,24 @@ impl Rollouts {
                 *cap = cap.saturating_sub(bytes);
             }
             let granules = self.cache.manage().capacity().granules;
-            let mut wants = Vec::from_iter(standings.iter().map(|it| (it.want(), it.slack(granules))));
             // One that is to be pinned would be staged again, and so would one that the disk had no room for.
             let comes_again = |it: &Standing| {
                 it.rollout.pin && it.is_displaced()
                     || it.is_to_be_retried() && !it.has_room(short_disk.as_slice(), granules)
             };
-            for (_, (want, _)) in standings.iter().zip(&mut wants).filter(|(it, _)| comes_again(it)) {
-                want.attempt = Attempt::Unfinished;
+            let (mut owners, mut wants) = (Vec::new(), Vec::new());
+            for (place, it) in standings.iter().enumerate() {
+                let attempt = if comes_again(it) { Attempt::Unfinished } else { it.want().attempt };
+                for want in [Want { attempt, ..it.want() }].into_iter().chain(it.pinned_wants()) {
+                    owners.push(place);
+                    wants.push((want, it.slack(granules)));
+                }
             }
-            for (it, higher) in declared.iter().zip(plan::in_the_way(&wants, caps)) {
+            let mut keeps_out = vec![None; declared.len()];
+            for (&place, higher) in owners.iter().zip(plan::in_the_way(&wants, caps)) {
+                keeps_out[place] = keeps_out[place].or(higher.map(|it| owners[it]).filter(|&it| it < place));
+            }
+            for (it, higher) in declared.iter().zip(keeps_out) {
                 it.state.lock().keeps_out = higher.map(|place| declared[place].rollout.model.clone());
             }
         }
@@ -154,11 +171,7 @@ impl Rollouts {
         wish: Wish,
         change: impl FnOnce(Manager) -> Result<(), ManageError> + Send + 'static,
     ) -> Result<(), ManageError> {
-        let turn = loop {
-            if let Some(turn) = self.order.turn(Subject::Pin(digest), wish, Instant::now()).await {
-                break turn;
-            }
-        };
+        let turn = self.order.next_turn(Subject::Pin(digest), wish).await;
         let manager = self.cache.manage().clone();
         chainload_cache::apart(move || (change(manager), turn).0).await?
     }

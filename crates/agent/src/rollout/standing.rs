@@ -59,16 +59,25 @@ pub struct Retry {
 }
 
 impl State {
-    pub fn end_attempt(&mut self, outcome: Result<(), Refusal>) {
-        use RefusalKind::{Denied, Failed, NoRoom, Unavailable};
+    /// A declaration has no end, so it outlasts a store's repair too.
+    pub fn end_attempt(&mut self, outcome: Result<(), Refusal>, is_declared: bool) {
+        use RefusalKind::{BadSource, Denied, Failed, NoRoom, Unavailable, UnknownVersion};
         // An eviction may have ended it already.
         let may_pass = |it: &Refusal| {
-            self.outcome.is_none() && matches!(it.kind, Denied | Failed | NoRoom | Unavailable)
+            self.outcome.is_none()
+                && (matches!(it.kind, Denied | Failed | NoRoom | Unavailable)
+                    || is_declared && matches!(it.kind, BadSource | UnknownVersion))
         };
         let pause = self.retry.as_ref().map_or(FIRST_PAUSE, |it| LONGEST_PAUSE.min(it.pause * 2));
         let failure = outcome.clone().err().filter(may_pass);
         self.retry = failure.map(|failure| Retry { failure, pause, due: Instant::now() + pause });
         self.outcome = Some(outcome);
+    }
+
+    /// A rollout whose size is unknown gets a short try before an `older` one that is due, or that would take its room.
+    pub fn is_retried_before(&self, older: &Self) -> bool {
+        let (Some(own), Some(older)) = (&self.retry, &older.retry) else { return false };
+        self.part.is_none() && own.due < older.due + own.pause && older.due.elapsed() < FIRST_PAUSE
     }
 
     pub fn is_due_again(&self) -> bool {
@@ -153,6 +162,12 @@ impl<'a> Standing<'a> {
     pub fn slack(&self, granules: [u64; 3]) -> u64 {
         let per_file = granules.into_iter().max().unwrap_or(0) + SLACK_PER_FILE;
         self.state.part.as_ref().map_or(0, |(manifest, _)| (manifest.files().len() as u64 + 1) * per_file)
+    }
+
+    /// What its pin holds beside that: a pin keeps the version in every tier where it is.
+    pub fn pinned_wants(&self) -> impl Iterator<Item = Want<'_>> {
+        let tiers = self.copy.iter().filter(|_| self.rollout.pin).flat_map(|it| &it.tiers);
+        tiers.map(|it| Want { tier: Some(it.0), is_whole: true, ..self.want() })
     }
 
     pub fn want(&self) -> Want<'_> {

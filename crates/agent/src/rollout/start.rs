@@ -108,7 +108,8 @@ impl Rollouts {
         lifetime: Duration,
         may_replace: bool,
     ) -> Result<Option<Rollout>, Refusal> {
-        let written = self.registry.edit(|edit| wanted::start(edit, wish, lifetime, may_replace)).await;
+        let written =
+            wanted::edit(&self.registry, |edit| wanted::start(edit, wish, lifetime, may_replace)).await;
         written.map_err(|error| self.registry_refusal(&wish.model, &error))
     }
 
@@ -120,27 +121,11 @@ impl Rollouts {
         storage_trouble: &Option<String>,
         surveyor: &Surveyor,
     ) -> Result<(), (RefusalKind, String)> {
-        if let Some(trouble) = storage_trouble {
-            return Err((
-                RefusalKind::Failed,
-                format!("storage cannot confirm that it is published ({trouble})"),
-            ));
-        }
-        let progress = Notify::new();
-        let files = self.store.confirm_files(&new.model, manifest, || progress.notify_one());
         let (files, fleet) = tokio::join!(
-            unless_stalled(files, &progress, FILE_TIMEOUT),
+            self.check_files(&new.model, manifest, storage_trouble),
             timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
-        let too_slow =
-            || (RefusalKind::Failed, "storage has not confirmed in time that it has every file".into());
-        if let Err(loss) = files.ok_or_else(too_slow)? {
-            let is_lost = loss.is_not_found() || matches!(loss, StoreError::Shrunk(_));
-            return Err((
-                if is_lost { RefusalKind::BadSource } else { RefusalKind::Failed },
-                loss.to_string(),
-            ));
-        }
+        files?;
         let fleet = fleet.map_err(|_| (RefusalKind::Failed, "too many of its targets are silent".into()))?;
         let kinds = HashSet::<_>::from_iter(fleet.nodes.iter().map(capacity));
         let (manifest, placement) = (manifest.clone(), new.tier.map_or(Placement::Memory, Placement::Only));
@@ -150,6 +135,28 @@ impl Rollouts {
             return Err((RefusalKind::TooLarge, "no target that answers could ever hold it".into()));
         }
         Ok(())
+    }
+
+    pub(super) async fn check_files(
+        &self,
+        model: &ModelRef,
+        manifest: &Arc<Manifest>,
+        storage_trouble: &Option<String>,
+    ) -> Result<(), (RefusalKind, String)> {
+        if let Some(trouble) = storage_trouble {
+            return Err((
+                RefusalKind::Failed,
+                format!("storage cannot confirm that it is published ({trouble})"),
+            ));
+        }
+        let progress = Notify::new();
+        let files = self.store.confirm_files(model, manifest, || progress.notify_one());
+        let too_slow =
+            || (RefusalKind::Failed, "storage has not confirmed in time that it has every file".into());
+        unless_stalled(files, &progress, FILE_TIMEOUT).await.ok_or_else(too_slow)?.map_err(|loss| {
+            let is_lost = loss.is_not_found() || matches!(loss, StoreError::Shrunk(_));
+            (if is_lost { RefusalKind::BadSource } else { RefusalKind::Failed }, loss.to_string())
+        })
     }
 
     /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.
@@ -171,17 +178,19 @@ impl Rollouts {
     }
 
     pub async fn cancel(&self, model: &ModelRef) -> Result<(), Refusal> {
-        let cancel = self.registry.edit(|edit| {
-            wanted::order(edit, Verb::Cancel, model, &Targets::default());
-            Vec::from_iter(Wanted::of(&edit.wishes).rollouts.into_iter().filter(|it| it.model == *model))
+        let cancel = wanted::edit(&self.registry, |edit| {
+            let found =
+                Vec::from_iter(Wanted::of(&edit.wishes).rollouts.into_iter().filter(|it| it.model == *model));
+            match found.iter().any(|it| it.declared.is_some()) {
+                true => Err("it is declared, and stays until you `chainload apply` a file without it"),
+                false if found.is_empty() => {
+                    Err("it has no rollout; `chainload status` lists those that there are")
+                }
+                false => Ok(wanted::order(edit, Verb::Cancel, model, &Targets::default())),
+            }
         });
-        let found = cancel.await.map_err(|error| self.registry_refusal(model, &error))?;
-        let cause = match found.iter().any(|it| it.declared.is_some()) {
-            true => "it is declared, and stays until you `chainload apply` a file without it",
-            false if found.is_empty() => "it has no rollout; `chainload status` lists those that there are",
-            false => return Ok(()),
-        };
-        Err(refusal(&self.me, RefusalKind::BadRequest, model, cause))
+        let outcome = cancel.await.map_err(|error| self.registry_refusal(model, &error))?;
+        outcome.map(drop).map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, model, cause))
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {

@@ -1,4 +1,4 @@
-//! Splits what a client sends into requests. Only a part's list of ranges is long, and few clients at once send one.
+//! Splits what a client sends into requests. Only a list of ranges, models or nodes is long, and few clients at once send one.
 
 use chainload_client::protocol::MAX_REQUEST_BYTES;
 use tokio::sync::SemaphorePermit;
@@ -10,7 +10,7 @@ use tokio_util::{
 use super::fairness::Share;
 
 const SHORT_BYTES: usize = 64 << 10;
-const PART: &[u8] = br#""part""#;
+const LISTS: [&[u8]; 3] = [br#""part""#, br#""models""#, br#""targets""#];
 
 pub struct Lines<'a> {
     codec: LinesCodec,
@@ -30,9 +30,11 @@ impl Decoder for Lines<'_> {
     type Error = LinesCodecError;
 
     fn decode(&mut self, bytes: &mut BytesMut) -> Result<Option<String>, Self::Error> {
-        let has_a_part =
-            |start: &[u8]| !start.contains(&b'\n') && start.windows(PART.len()).any(|it| it == PART);
-        if self.codec.max_length() == SHORT_BYTES && bytes.get(..SHORT_BYTES).is_some_and(has_a_part) {
+        let has_a_list = |start: &[u8]| {
+            !start.contains(&b'\n')
+                && LISTS.iter().any(|name| start.windows(name.len()).any(|it| it == *name))
+        };
+        if self.codec.max_length() == SHORT_BYTES && bytes.get(..SHORT_BYTES).is_some_and(has_a_list) {
             let busy = std::io::Error::from(std::io::ErrorKind::ResourceBusy);
             self.long = Some(self.long.take().or_else(|| self.share.draw_long_request()).ok_or(busy)?);
             self.codec = LinesCodec::new_with_max_length(MAX_REQUEST_BYTES);

@@ -39,7 +39,6 @@ use crate::{
     loads::{Load, Offered, Reader, early},
     refusal,
     report::Detail,
-    wanted::duties::Local,
 };
 
 /// A name in a question is sent to every node.
@@ -180,21 +179,19 @@ impl Session<'_> {
                 return Ok(Some(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await)));
             }
             Request::Pin { model } => {
-                self.obey(agent.commander.orders.make_way_for(Local::Pin, model.digest)).await?;
-                let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
+                let outcome = self.obey(agent.commander.orders.command(Action::Pin, &model)).await??;
                 return Ok(Some(Reply::Done {
                     until_reboot: outcome == Outcome::DoneUntilReboot,
                     rollout: None,
                 }));
             }
             Request::Unpin { model } => {
-                self.obey(agent.commander.orders.make_way_for(Local::Unpin, model.digest)).await?;
-                self.obey(agent.manager.manage(Action::Unpin, &model)).await??;
+                _ = self.obey(agent.commander.orders.command(Action::Unpin, &model)).await??
             }
             Request::Forget => self.obey(agent.manager.forget()).await??,
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
-                self.obey(agent.manager.manage(action, &model)).await??;
+                self.obey(agent.commander.orders.command(action, &model)).await??;
                 let rollout = agent.rollouts.would_stage(model.digest);
                 return Ok(Some(Reply::Done { until_reboot: false, rollout }));
             }
@@ -232,7 +229,7 @@ impl Session<'_> {
             }
             Request::Apply { models } => {
                 return Ok(Some(Reply::Applied {
-                    rollouts: self.obey(agent.rollouts.apply(models)).await??,
+                    rollouts: self.obey_at_length(agent.rollouts.apply(models)).await??,
                 }));
             }
             Request::CancelPrefetch { model } => self.obey(agent.rollouts.cancel(&model)).await??,
@@ -327,9 +324,8 @@ impl Session<'_> {
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
-        if !has_lease {
-            with.iter().chain([&model]).for_each(|it| agent.commander.orders.note_load(it.digest));
-        }
+        let marks = &agent.commander.orders.marks;
+        let ticket = (!has_lease).then(|| marks.draw());
         let _drawn =
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
@@ -361,6 +357,7 @@ impl Session<'_> {
             }
         };
         agent.loader.metrics.served(seconds);
+        ticket.into_iter().for_each(|ticket| versions.iter().for_each(|&it| marks.note_load(it, ticket)));
         let (mut with, retired) = (Vec::from_iter(offered.iter().map(Offered::offer)), agent.relay.retired());
         with.iter_mut()
             .zip(versions)

@@ -1,212 +1,340 @@
-//! Which orders a node has yet to carry out. No I/O.
+//! What a node has yet to do, so that it ends as if it had heard every order in its turn. No I/O, and no clock.
 //!
-//! For a version's pin, and for its copy, only the newest order that concerns the node counts. It is over once the node
-//! has obeyed it or answered for it, so a refusal is as final as a success. Until then the node obeys as soon as it can.
+//! The orders that are not over are replayed oldest first, against the pins that the node had. An order is over once the
+//! node has obeyed it, answered for it, or would have refused it. Until then the node obeys as soon as it can.
 //!
-//! A local `pin`, `unpin` or load comes after every order for its version that the node had heard of, whatever its
-//! targets, and after every order numbered below its date. The node raises the record's numbers to that date, so an
-//! order that is given afterwards is later whatever the clocks say.
+//! A local `pin`, `unpin` or load comes after every order that the node had heard of. It is *unsettled* until the node
+//! has next read the registry. Whatever it finds then may have come before or after, so what keeps a pin or a copy wins.
 
 use std::collections::{BTreeMap, HashSet};
 
 use chainload_client::{
     ModelRef,
     command::{Action, Outcome},
-    status::{Member, Rollout},
+    status::{Member, Rollout, Targets},
 };
 use chainload_model::Digest;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Verb, Wanted};
+use super::{Order, Verb, Wanted};
 
-/// Of the versions that the record does not name. They take about 200 kB.
-pub(super) const MOST_UNORDERED: usize = 1024;
+pub struct Node {
+    pub member: Member,
+    /// Tells it from a namesake, and stays the same if it loses its state.
+    pub id: String,
+    /// Without a secret anybody could have written the record. Only an order that a peer asks about then counts.
+    pub trusts_the_record: bool,
+}
+
+/// A version that the node has, or has pinned.
+pub struct Held {
+    pub model: ModelRef,
+    /// By more than a declaration.
+    pub is_pinned: bool,
+}
+
+/// To be done in this order.
+#[derive(Default)]
+pub struct Duties {
+    pub pins: Vec<Duty>,
+    /// Newest first, each with whether an eviction has ended it here.
+    pub rollouts: Vec<(Rollout, bool)>,
+    /// Newest first.
+    pub evictions: Vec<Duty>,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Duty {
     pub action: Action,
     pub model: ModelRef,
     pub number: u64,
+    /// The node had confirmed it, and has since lost its state.
+    pub is_local: bool,
 }
 
-/// Which orders are over for a node. It outlasts a restart, and no state of the record sets it back.
+/// Which orders are over for a node. It lasts as the pins do, and no state of the record sets it back.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Obeyed {
     versions: BTreeMap<Digest, Done>,
-    /// The date that stands for every version which has been dropped for room.
-    floor: u64,
+    /// The fleet, and the latest of its orders that has been reviewed.
+    #[serde(default)]
+    reviewed: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 struct Done {
-    pin: Mark,
-    copy: Mark,
-    /// The highest number that the record has had for it.
-    heard: u64,
-    /// The record names it, so it is not dropped.
-    is_named: bool,
-    /// An eviction is waiting for its readers, and a further one does not call that off.
-    is_leaving: bool,
+    /// Pins and unpins up to this are over.
+    #[serde(deserialize_with = "mark")]
+    pin: u64,
+    /// Evictions up to this are over.
+    #[serde(deserialize_with = "mark")]
+    copy: u64,
+    /// The last eviction that was refused, and the last that was not. That one ends the rollouts before it.
+    refused: u64,
+    evicted: u64,
+    /// Up to this number there may be an unpin or an eviction that is due, and that the record no longer has.
+    missed: u64,
+    is_pinned_by_order: bool,
+    /// The ticket of the last local act, while that is unsettled.
+    unsettled: Option<u64>,
+    /// And the last `pin` or `unpin`.
+    command: Option<(u64, Verb, ModelRef)>,
+    /// A local act and an order did not see each other, and nothing has been asked for since.
+    is_disputed: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-struct Mark {
-    /// Orders up to this are over.
-    number: u64,
-    /// Of the last local act, in milliseconds as numbers are. Orders below this are over too.
-    date: u64,
-}
-
-/// What is done on the node itself.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Local {
-    Pin,
-    Unpin,
-    Load,
-}
-
-impl Wanted {
-    /// Whether carried out or not. An eviction is left out if its version has been wanted since.
-    pub fn duties(&self, me: &Member) -> Vec<Duty> {
-        let rollouts = Vec::from_iter(self.rollouts.iter().filter(|it| it.targets.include(me)));
-        let mut duties = Vec::new();
-        for order in self.orders.iter().filter(|it| it.targets.include(me)) {
-            let action = match order.verb {
-                Verb::Pin => Action::Pin,
-                Verb::Unpin => Action::Unpin,
-                Verb::Evict => Action::Evict,
-                Verb::Cancel => continue,
-            };
-            duties.push(Duty { action, model: order.model.clone(), number: order.number });
-        }
-        let (mut seen, mut pinned_since) = (HashSet::new(), HashSet::new());
-        duties.retain(|it| {
-            let (digest, is_eviction) = (it.model.digest, it.action == Action::Evict);
-            pinned_since.extend((it.action == Action::Pin).then_some(digest));
-            let is_later = |rollout: &&Rollout| rollout.model.digest == digest && rollout.number > it.number;
-            seen.insert((digest, is_eviction))
-                && !(is_eviction && (pinned_since.contains(&digest) || rollouts.iter().any(is_later)))
-        });
-        duties
+impl Node {
+    pub fn is_meant_by(&self, order: &Order) -> bool {
+        order.local_to.as_ref().map_or(order.targets.include(&self.member), |it| *it == self.id)
     }
 
-    pub fn has_withdrawn(&self, rollout: &Rollout, me: &Member) -> bool {
-        let mut later = self.orders.iter().take_while(|it| it.number > rollout.number);
-        later.any(|it| {
-            it.verb == Verb::Evict && it.model.digest == rollout.model.digest && it.targets.include(me)
-        })
+    /// Whether a declaration pinned the version here when the order was given. 0.4.0's orders do not say.
+    pub fn had_declared(&self, order: &Order, wanted: &Wanted) -> bool {
+        let is_earlier =
+            |it: &&Rollout| it.pin && it.model.digest == order.model.digest && it.number < order.number;
+        let mut places =
+            order.declared_on.iter().chain(wanted.rollouts.iter().filter(is_earlier).map(|it| &it.targets));
+        self.trusts_the_record && order.local_to.is_none() && places.any(|it| it.include(&self.member))
     }
 }
 
 impl Obeyed {
-    /// Adds what was done before these.
-    pub fn take_in(&mut self, earlier: &Self) {
-        for (digest, done) in &mut self.versions {
-            let old = earlier.of(digest);
-            done.heard = done.heard.max(old.heard);
-            for (mark, before) in [(&mut done.pin, old.pin), (&mut done.copy, old.copy)] {
-                mark.raise(before.number, before.date);
+    /// Takes in the record of this `fleet` as it is now, and returns what is left to do.
+    pub fn review(
+        &mut self,
+        fleet: u64,
+        wanted: &Wanted,
+        me: &Node,
+        held: &BTreeMap<Digest, Held>,
+    ) -> Duties {
+        let reviewed = self.reviewed.filter(|it| it.0 == fleet).map(|it| it.1);
+        let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
+        self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));
+        let mut orders = BTreeMap::<_, Vec<_>>::from_iter(held.keys().map(|&it| (it, Vec::new())));
+        for order in wanted.orders.iter().rev().filter(|it| it.verb != Verb::Cancel && me.is_meant_by(it)) {
+            orders.entry(order.model.digest).or_default().push(order);
+        }
+        let rollouts = Vec::from_iter(wanted.rollouts.iter().filter(|it| it.targets.include(&me.member)));
+
+        let (mut duties, mut ended_below) = (Duties::default(), BTreeMap::new());
+        for (digest, orders) in orders {
+            let (done, held) = (self.versions.entry(digest).or_default(), held.get(&digest));
+            let forgotten = wanted.forgotten.up_to(digest);
+            if reviewed.is_some_and(|it| it < forgotten) {
+                done.missed = done.missed.max(forgotten);
             }
+            let rollout = rollouts.iter().find(|it| it.model.digest == digest).map_or(0, |it| it.number);
+            // An eviction that this record lacks may have been a drill's.
+            let last = orders.iter().rfind(|it| it.verb == Verb::Evict).map_or(0, |it| it.number);
+            let (pin, eviction) = done.replay(orders, held, rollout, me, wanted);
+            ended_below
+                .insert(digest, eviction.as_ref().map_or(0, |it| it.number).max(done.evicted).min(last));
+            duties.pins.extend(pin);
+            duties.evictions.extend(eviction.filter(|_| done.unsettled.is_none()));
         }
-        for (digest, old) in &earlier.versions {
-            self.versions.entry(*digest).or_insert_with(|| old.clone());
+        duties.evictions.sort_by_key(|it| std::cmp::Reverse(it.number));
+        for rollout in rollouts {
+            let is_ended = ended_below.get(&rollout.model.digest).is_some_and(|it| rollout.number < *it);
+            duties.rollouts.push((rollout.clone(), is_ended && !(rollout.pin && me.trusts_the_record)));
         }
-        self.floor = self.floor.max(earlier.floor);
-    }
 
-    pub fn has(&self, duty: &Duty) -> bool {
-        let mark = *self.of(&duty.model.digest).mark(duty.action);
-        duty.number <= mark.number || duty.number < mark.date
-    }
-
-    pub fn hear(&mut self, wanted: &Wanted) {
-        self.versions.values_mut().for_each(|it| it.is_named = false);
-        for (digest, number) in wanted.orders.iter().map(|it| (it.model.digest, it.number)) {
-            let done = self.entry(digest);
-            (done.heard, done.is_named) = (done.heard.max(number), true);
-        }
-    }
-
-    /// Takes in the record as it is now, and returns what is left to do.
-    pub fn review(&mut self, wanted: &Wanted, me: &Member) -> Vec<Duty> {
-        self.hear(wanted);
-        let mut duties = wanted.duties(me);
-        let standing = HashSet::<_>::from_iter(duties.iter().map(|it| (it.model.digest, it.action)));
-        // One that was overtaken must not come back when the later rollout ends.
-        for order in wanted.orders.iter().filter(|it| it.verb == Verb::Evict && it.targets.include(me)) {
-            if !standing.contains(&(order.model.digest, Action::Evict)) {
-                self.entry(order.model.digest).copy.raise(order.number, 0);
-            }
-        }
-        duties.retain(|it| !self.has(it));
-        let evictions = duties.iter().filter(|it| it.action == Action::Evict);
-        let leaving = HashSet::<_>::from_iter(evictions.map(|it| it.model.digest));
-        self.versions.iter_mut().for_each(|(digest, it)| it.is_leaving = leaving.contains(digest));
+        let named =
+            wanted.orders.iter().map(|it| &it.model).chain(wanted.rollouts.iter().map(|it| &it.model));
+        let named = HashSet::<_>::from_iter(named.map(|it| it.digest).chain(held.keys().copied()));
+        self.versions.retain(|digest, it| named.contains(digest) || it.unsettled.is_some());
         duties
+    }
+
+    /// Whether a duty has ceased to be one since it was found.
+    pub fn has(&self, duty: &Duty) -> bool {
+        self.versions.get(&duty.model.digest).is_some_and(|it| match duty.action {
+            Action::Evict => duty.number <= it.copy || it.unsettled.is_some(),
+            _ => it.overrides(duty.number, duty.is_local),
+        })
+    }
+
+    pub fn has_refused(&self, digest: Digest, eviction: u64) -> bool {
+        self.versions.get(&digest).is_some_and(|it| it.evicted < eviction && eviction <= it.refused)
     }
 
     /// Returns whether the order is over. `is_told` if the command that gave it gets this outcome.
     pub fn handle_outcome(&mut self, duty: &Duty, outcome: &Outcome, is_told: bool) -> bool {
-        let is_over = is_told || outcome.is_obeyed(duty.action);
-        if is_over {
-            let done = self.entry(duty.model.digest);
-            done.mark(duty.action).raise(duty.number, 0);
-            done.is_leaving &= duty.action != Action::Evict;
+        let (done, is_obeyed) =
+            (self.versions.entry(duty.model.digest).or_default(), outcome.is_obeyed(duty.action));
+        if !is_told && !is_obeyed {
+            return false;
         }
-        is_over
+        if duty.action == Action::Evict {
+            done.conclude(
+                duty.number,
+                matches!(outcome, Outcome::Leased | Outcome::Pinned | Outcome::Loading),
+            );
+        } else {
+            done.pin = done.pin.max(duty.number);
+        }
+        if is_obeyed && duty.action != Action::Evict {
+            (done.is_pinned_by_order, done.command) = (duty.action == Action::Pin && !duty.is_local, None);
+        }
+        done.is_disputed = false;
+        true
     }
 
-    pub fn handle_local(&mut self, act: Local, digest: Digest, date: u64) {
-        let done = self.entry(digest);
-        if act != Local::Load {
-            done.pin.raise(done.heard, date);
+    /// A local `pin` or `unpin`, or with no `command` a load, has succeeded. The record's numbers had reached `heard`.
+    /// It has a `ticket`, higher than those before it, unless the registry has been read since it began.
+    pub fn handle_local(
+        &mut self,
+        digest: Digest,
+        command: Option<(Verb, &ModelRef)>,
+        heard: u64,
+        ticket: Option<u64>,
+    ) {
+        let done = self.versions.entry(digest).or_default();
+        (done.copy, done.unsettled, done.is_disputed) =
+            (done.copy.max(heard), done.unsettled.max(ticket), false);
+        if let Some((verb, model)) = command {
+            (done.pin, done.is_pinned_by_order) = (done.pin.max(heard), false);
+            done.command = ticket.map(|it| (it, verb, model.clone()));
         }
-        if act == Local::Pin || (act == Local::Load && !done.is_leaving) {
-            done.copy.raise(done.heard, date);
-            done.is_leaving = false;
-        }
-        self.make_room();
     }
 
-    /// New orders must be numbered above this.
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
+
+    pub fn last_ticket(&self) -> Option<u64> {
+        self.versions.values().filter_map(|it| it.unsettled).max()
+    }
+
+    /// The unsettled `pin`s and `unpin`s up to this ticket, but for the `unpin`s that lose to a pin in the record.
+    pub fn commands(&self, ticket: u64, wanted: &Wanted, me: &Node) -> Vec<(Verb, ModelRef)> {
+        let commands = self.versions.values().filter_map(|done| Some((done.command.clone()?, done.pin)));
+        let stands = |((its, verb, model), pin): &((u64, Verb, ModelRef), u64)| {
+            *its <= ticket && (*verb == Verb::Pin || !has_later(wanted, me, Verb::Pin, model.digest, *pin))
+        };
+        commands.filter(stands).map(|((_, verb, model), _)| (verb, model)).collect()
+    }
+
+    /// The registry has been read since the acts up to this ticket began, and its numbers have reached `heard`.
+    pub fn settle(&mut self, ticket: u64, heard: u64, wanted: &Wanted, me: &Node) {
+        for (&digest, done) in &mut self.versions {
+            let has = |verb, mark| has_later(wanted, me, verb, digest, mark);
+            if let Some((_, verb, _)) = done.command.take_if(|it| it.0 <= ticket) {
+                let loses = verb == Verb::Unpin && has(Verb::Pin, done.pin);
+                done.is_disputed |= verb == Verb::Pin && has(Verb::Unpin, done.pin);
+                done.pin = if loses { done.pin } else { done.pin.max(heard) };
+            }
+            if done.unsettled.take_if(|it| *it <= ticket).is_some() {
+                done.is_disputed |= has(Verb::Evict, done.copy);
+                done.copy = done.copy.max(heard);
+            }
+        }
+    }
+
+    pub fn disputed(&self) -> impl Iterator<Item = Digest> {
+        self.versions.iter().filter(|it| it.1.is_disputed).map(|it| *it.0)
+    }
+
+    /// New orders must be numbered above this, in whatever fleet.
     pub fn latest(&self) -> u64 {
-        self.versions.values().fold(self.floor, |latest, it| latest.max(it.pin.date).max(it.copy.date))
+        self.versions.values().map(|it| it.pin.max(it.copy)).max().unwrap_or(0)
     }
 
-    fn of(&self, digest: &Digest) -> Done {
-        let mark = Mark { number: 0, date: self.floor };
-        self.versions.get(digest).cloned().unwrap_or(Done { pin: mark, copy: mark, ..Done::default() })
-    }
-
-    fn entry(&mut self, digest: Digest) -> &mut Done {
-        let done = self.of(&digest);
-        self.versions.entry(digest).or_insert(done)
-    }
-
-    fn make_room(&mut self) {
-        let spare = self.versions.iter().filter(|(_, it)| !it.is_named);
-        let mut spare = Vec::from_iter(spare.map(|(digest, it)| (it.pin.end().max(it.copy.end()), *digest)));
-        spare.sort_by_key(|it| std::cmp::Reverse(it.0));
-        for (end, digest) in spare.into_iter().skip(MOST_UNORDERED) {
-            self.versions.remove(&digest);
-            self.floor = self.floor.max(end);
+    /// For a state that has come back while the agent ran. Only loads can have been noted without it.
+    pub fn with_loads_of(mut self, meanwhile: &Self) -> Self {
+        for (digest, it) in &meanwhile.versions {
+            let done = self.versions.entry(*digest).or_default();
+            (done.copy, done.unsettled) = (done.copy.max(it.copy), done.unsettled.max(it.unsettled));
         }
+        self
     }
 }
 
 impl Done {
-    fn mark(&mut self, action: Action) -> &mut Mark {
-        if action == Action::Evict { &mut self.copy } else { &mut self.pin }
+    /// Takes one version's orders, oldest first, and the number of its last rollout. Gives what is due for its pin and its copy.
+    fn replay(
+        &mut self,
+        orders: Vec<&Order>,
+        held: Option<&Held>,
+        rollout: u64,
+        me: &Node,
+        wanted: &Wanted,
+    ) -> (Option<Duty>, Option<Duty>) {
+        // The record keeps every pin that stands, and every eviction that holds a rollout back.
+        let lacks_pin = self.is_pinned_by_order && orders.iter().all(|it| it.verb != Verb::Pin);
+        let is_recorded = orders.iter().any(|it| it.number == self.missed);
+        let missed = [(Verb::Unpin, lacks_pin), (Verb::Evict, !is_recorded && rollout == 0)]
+            .into_iter()
+            .filter(|it| it.1);
+        let missed =
+            Vec::from_iter(missed.filter_map(|(verb, _)| {
+                Some(Order::new(verb, &held?.model, &Targets::default(), self.missed))
+            }));
+        let mut orders = Vec::from_iter(missed.iter().chain(orders));
+        orders.sort_by_key(|it| it.number);
+
+        let (mut is_pinned, mut pin, mut eviction) =
+            (held.is_some_and(|it| it.is_pinned), None, None::<Duty>);
+        for order in orders {
+            let (number, is_local) = (order.number, order.local_to.is_some());
+            let duty = |action| Some(Duty { action, model: order.model.clone(), number, is_local });
+            match order.verb {
+                Verb::Evict if number <= self.refused.max(self.evicted) => {}
+                Verb::Evict if number <= self.copy => self.conclude(number, me.had_declared(order, wanted)),
+                Verb::Evict if is_pinned || me.had_declared(order, wanted) => {
+                    // One that came before it would have been obeyed, and there would have been nothing to refuse.
+                    if eviction.is_none() {
+                        self.conclude(number, true);
+                    }
+                }
+                Verb::Evict => eviction = duty(Action::Evict),
+                _ if self.overrides(number, is_local) => {}
+                Verb::Unpin if me.had_declared(order, wanted) => {}
+                verb => {
+                    pin = duty(if verb == Verb::Pin { Action::Pin } else { Action::Unpin });
+                    is_pinned = if me.trusts_the_record { verb == Verb::Pin } else { is_pinned };
+                    eviction.take_if(|_| is_pinned).inspect(|it| self.conclude(it.number, false));
+                }
+            }
+        }
+        // One that was overtaken must not come back when the later rollout ends.
+        eviction.take_if(|it| it.number < rollout).inspect(|it| self.conclude(it.number, false));
+        self.missed = eviction
+            .iter()
+            .chain(pin.iter().filter(|it| it.number == self.missed))
+            .map(|it| it.number)
+            .max()
+            .unwrap_or(0);
+        (pin, eviction)
+    }
+
+    /// Whether a pin or unpin with this number is over, or may have come before a local command.
+    fn overrides(&self, number: u64, is_local: bool) -> bool {
+        number <= self.pin || self.command.as_ref().is_some_and(|it| is_local || it.1 == Verb::Pin)
+    }
+
+    fn conclude(&mut self, eviction: u64, is_refused: bool) {
+        let mark = if is_refused { &mut self.refused } else { &mut self.evicted };
+        (*mark, self.copy) = (eviction.max(*mark), eviction.max(self.copy));
     }
 }
 
-impl Mark {
-    fn raise(&mut self, number: u64, date: u64) {
-        *self = Self { number: self.number.max(number), date: self.date.max(date) };
-    }
+fn has_later(wanted: &Wanted, me: &Node, verb: Verb, digest: Digest, number: u64) -> bool {
+    let mut later =
+        wanted.orders.iter().take_while(|it| it.number > number).filter(|it| it.local_to.is_none());
+    later.any(|it| (it.verb, it.model.digest) == (verb, digest) && me.is_meant_by(it))
+}
 
-    /// The lowest number that is not over.
-    fn end(self) -> u64 {
-        self.date.max(self.number.saturating_add(1))
+/// 0.4.0 also kept the date of the last local act, below which orders were over.
+fn mark<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Mark {
+        Number(u64),
+        Dated { number: u64, date: u64 },
     }
+    Ok(match Mark::deserialize(from)? {
+        Mark::Number(number) => number,
+        Mark::Dated { number, date } => number.max(date.saturating_sub(1)),
+    })
 }

@@ -1,257 +1,243 @@
-//! Random commands, and a node that comes and goes, restarts, and has readers.
+//! The record's rules one at a time, and the stand-ins for a record and a node that the [simulation](super::simulation) shares.
 
 use chainload_client::{
+    ModelRef,
     command::{Action, Outcome},
     status::Member,
 };
 use proptest::{collection::vec, prelude::*};
 
 use super::{
-    duties::{Duty, Local, MOST_UNORDERED, Obeyed},
+    duties::{Duties, Held, Node, Obeyed},
+    orders::MOST_SPENT,
+    tags::move_tag,
     *,
 };
 
-fn model(version: u8) -> ModelRef {
+pub(super) fn model(version: u8) -> ModelRef {
     ModelRef { name: "m".into(), digest: Digest([version; 32]) }
 }
 
-fn me() -> Member {
-    Member {
-        node: "me".into(),
-        domain: "d".into(),
-        addr: ([127, 0, 0, 1], 1).into(),
-        labels: Default::default(),
-    }
-}
-
 /// The whole fleet, this node, or another.
-fn targets(which: usize) -> Targets {
+pub(super) fn targets(which: usize) -> Targets {
     Targets {
         nodes: Vec::from_iter([None, Some("me"), Some("other")][which].map(String::from)),
         ..Targets::default()
     }
 }
 
-fn rollout(version: u8, which: usize) -> Rollout {
+pub(super) fn rollout(version: u8, which: usize) -> Rollout {
     let rollout = json!({"id": fastrand::u64(..).to_string(), "model": model(version), "targets": targets(which), "expires_unix_seconds": 0});
     Rollout::deserialize(rollout).unwrap()
 }
 
 #[derive(Default)]
-struct Record {
+pub(super) struct Record {
     wishes: Wishes,
-    number: u64,
+    pub number: u64,
+    pub date: u64,
 }
 
 impl Record {
-    fn edit(&mut self, plan: impl FnOnce(&mut Edit)) {
-        self.number += 2;
+    pub fn edit(&mut self, plan: impl FnOnce(&mut Edit)) {
+        self.number = self.date.max(self.number + 1);
         let mut edit = Edit::new(self.number, self.wishes.clone());
         plan(&mut edit);
+        make_room(&mut edit);
         self.wishes = edit.outcome();
+    }
+
+    pub fn order(&mut self, verb: Verb, version: u8, which: usize) {
+        self.edit(|it| _ = order(it, verb, &model(version), &targets(which)));
     }
 
     fn wanted(&self) -> Wanted {
         Wanted::of(&self.wishes)
     }
+
+    /// Of made-up versions, in none of the groups of ours.
+    fn evict_others(&mut self, count: usize, targets: &Targets) {
+        for number in 0..count {
+            let mut other = model(255);
+            other.digest.0[24..].copy_from_slice(&(number as u64).to_le_bytes());
+            self.edit(|it| _ = order(it, Verb::Evict, &other, targets));
+        }
+    }
 }
 
-/// What it has of version 0.
-#[derive(Default)]
-struct Node {
-    obeyed: Obeyed,
-    is_cached: bool,
-    is_leased: bool,
-    is_pinned: bool,
+pub(super) struct Machine {
+    pub me: Node,
+    pub obeyed: Obeyed,
+    pub cached: BTreeSet<u8>,
+    pub pinned: BTreeSet<u8>,
+    pub leased: BTreeSet<u8>,
+    staged: HashSet<String>,
+    heard: u64,
+    ticket: u64,
 }
 
-impl Node {
-    /// Just after the record's last edit.
-    fn note(&mut self, act: Local, record: &Record) {
-        self.obeyed.handle_local(act, model(0).digest, record.number + 1);
+impl Machine {
+    pub fn new(name: &str) -> Self {
+        let (addr, labels) = (([127, 0, 0, 1], 1).into(), Default::default());
+        let me = Node {
+            member: Member { node: name.into(), domain: "d".into(), addr, labels },
+            id: name.into(),
+            trusts_the_record: true,
+        };
+        let (obeyed, cached, pinned, leased, staged, heard, ticket) = Default::default();
+        Self { me, obeyed, cached, pinned, leased, staged, heard, ticket }
     }
 
-    fn would_evict(&mut self, wishes: &Wishes) -> bool {
-        self.obeyed.review(&Wanted::of(wishes), &me()).iter().any(|it| it.action == Action::Evict)
+    /// It has loaded these while it heard the record.
+    fn with(versions: impl IntoIterator<Item = u8>, record: &mut Record) -> Self {
+        let mut machine = Self::new("me");
+        versions.into_iter().for_each(|it| machine.act(None, it));
+        machine.catch_up(record, None);
+        machine
     }
 
-    /// Returns how many duties it carried out.
-    fn settle(&mut self, record: &Record) -> usize {
-        let mut count = 0;
+    pub fn act(&mut self, verb: Option<Verb>, version: u8) {
+        match verb {
+            None => self.cached.insert(version),
+            Some(Verb::Pin) => self.pinned.insert(version),
+            Some(_) => self.pinned.remove(&version),
+        };
+        self.ticket += 1;
+        self.obeyed.handle_local(
+            model(version).digest,
+            verb.zip(Some(&model(version))),
+            self.heard,
+            Some(self.ticket),
+        );
+    }
+
+    pub fn restart(&mut self) {
+        self.obeyed = serde_json::from_str(&json!(self.obeyed).to_string()).unwrap();
+    }
+
+    pub fn back_up(&self) -> (Obeyed, BTreeSet<u8>) {
+        (self.obeyed.clone(), self.pinned.clone())
+    }
+
+    pub fn review(&mut self, record: &Record) -> Duties {
+        let held =
+            |it: &u8| (model(*it).digest, Held { model: model(*it), is_pinned: self.pinned.contains(it) });
+        let held = self.cached.union(&self.pinned).map(held).collect();
+        self.obeyed.review(0, &record.wanted(), &self.me, &held)
+    }
+
+    /// As an agent does. It is asked how the order with the number `told` went.
+    pub fn catch_up(&mut self, record: &mut Record, told: Option<u64>) {
+        if self.obeyed.last_ticket().is_some() {
+            let commands = self.obeyed.commands(self.ticket, &record.wanted(), &self.me);
+            record.edit(|edit| {
+                commands.iter().for_each(|(verb, model)| keep_local(edit, &self.me.id, *verb, model))
+            });
+            self.obeyed.settle(self.ticket, record.number, &record.wanted(), &self.me);
+        }
+        self.heard = record.number;
         for _ in 0..2 {
-            for duty in self.obeyed.review(&record.wanted(), &me()).iter().filter(|it| it.model == model(0)) {
-                count += usize::from(self.attempt(duty, false));
+            let Duties { pins, rollouts, evictions } = self.review(record);
+            for duty in pins.iter().chain(&evictions) {
+                let version = duty.model.digest.0[0];
+                let outcome = match duty.action {
+                    Action::Pin if !self.cached.contains(&version) && !duty.is_local => Outcome::NotCached,
+                    Action::Pin => (self.pinned.insert(version), Outcome::Done).1,
+                    Action::Unpin => (self.pinned.remove(&version), Outcome::Done).1,
+                    _ if self.leased.contains(&version) => Outcome::Leased,
+                    _ if self.pinned.contains(&version) => Outcome::Pinned,
+                    _ => (self.cached.remove(&version), Outcome::Done).1,
+                };
+                self.obeyed.handle_outcome(duty, &outcome, told == Some(duty.number));
             }
-        }
-        count
-    }
-
-    /// Returns whether it obeyed.
-    fn attempt(&mut self, duty: &Duty, is_told: bool) -> bool {
-        let mut outcome = Outcome::Done;
-        match duty.action {
-            Action::Pin if !self.is_cached => outcome = Outcome::NotCached,
-            Action::Pin | Action::Unpin => self.is_pinned = duty.action == Action::Pin,
-            _ if self.is_leased => outcome = Outcome::Leased,
-            _ if self.is_pinned => outcome = Outcome::Pinned,
-            _ => self.is_cached = false,
-        }
-        self.obeyed.handle_outcome(duty, &outcome, is_told);
-        outcome == Outcome::Done
-    }
-}
-
-#[derive(Clone, Debug)]
-enum Event {
-    /// With `true`, the node is asked how it went.
-    Order(Verb, usize, bool),
-    Prefetch(usize),
-    Local(Local),
-    Lease(bool),
-    /// Between these, it is absent.
-    Settle,
-    Restart,
-    /// It is shown the record as it was this many events ago, or empty, and does nothing about it.
-    Stale(usize),
-}
-
-fn event() -> impl Strategy<Value = Event> {
-    let verb = prop::sample::select(&[Verb::Pin, Verb::Unpin, Verb::Evict]);
-    prop_oneof![
-        5 => (verb, 0..3usize, prop::bool::weighted(0.3)).prop_map(|(verb, which, is_asked)| Event::Order(verb, which, is_asked)),
-        1 => (0..3usize).prop_map(Event::Prefetch),
-        2 => prop::sample::select(&[Local::Pin, Local::Unpin]).prop_map(Event::Local),
-        2 => (0..8usize).prop_map(Event::Stale),
-        2 => any::<bool>().prop_map(Event::Lease),
-        4 => prop::sample::select(&[Event::Settle, Event::Settle, Event::Restart]),
-    ]
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1000))]
-
-    #[test]
-    fn a_node_ends_as_the_last_commands_for_it_say_however_long_it_is_absent(history in vec(event(), 0..30)) {
-        let (mut record, mut node) = (Record::default(), Node { is_cached: true, ..Node::default() });
-        let (mut should_be_pinned, mut should_go, mut may_go) = (false, false, false);
-        let (mut past, mut is_waiting) = (vec![Wishes::new()], false);
-        for event in history.into_iter().chain([Event::Lease(false), Event::Settle]) {
-            past.push(record.wishes.clone());
-            match event {
-                Event::Order(verb, which, is_asked) => {
-                    record.edit(|it| _ = order(it, verb, &model(0), &targets(which)));
-                    match verb {
-                        _ if which == 2 => {}
-                        Verb::Pin => (should_be_pinned, should_go) = (true, false),
-                        Verb::Unpin => should_be_pinned = false,
-                        _ => (should_go, may_go) = (true, true),
-                    }
-                    let duties = if is_asked && which < 2 { node.obeyed.review(&record.wanted(), &me()) } else { vec![] };
-                    if let Some(duty) = duties.iter().find(|it| it.number == record.number) {
-                        // What it has refused, it must never do.
-                        should_be_pinned &= node.attempt(duty, true) || verb != Verb::Pin;
-                        if verb == Verb::Evict {
-                            (should_go, may_go) = (false, false);
-                        }
-                        is_waiting = node.would_evict(&record.wishes);
-                    }
-                }
-                Event::Prefetch(which) => {
-                    record.edit(|it| _ = start(it, &rollout(0, which), Duration::MAX, true));
-                    (should_go, may_go) = (should_go && which == 2, may_go && which == 2);
-                }
-                Event::Local(action) if node.is_cached => {
-                    (node.is_pinned, should_be_pinned) = (action == Local::Pin, action == Local::Pin);
-                    (should_go, may_go) = (should_go && !node.is_pinned, may_go && !node.is_pinned);
-                    is_waiting &= !node.is_pinned;
-                    node.note(action, &record);
-                }
-                Event::Local(_) => {}
-                Event::Lease(false) => node.is_leased = false,
-                Event::Lease(true) => {
-                    (node.is_leased, node.is_cached) = (true, true);
-                    (should_go, may_go) = (should_go && is_waiting, may_go && is_waiting);
-                    node.note(Local::Load, &record);
-                }
-                Event::Stale(age) => is_waiting = node.would_evict(&past[past.len().saturating_sub(age + 1)]),
-                Event::Restart => node.obeyed = serde_json::from_value(json!(node.obeyed)).unwrap(),
-                Event::Settle => {
-                    let was_cached = node.is_cached;
-                    node.settle(&record);
-                    prop_assert_eq!(node.settle(&record), 0, "an order is carried out twice");
-                    is_waiting = node.would_evict(&record.wishes);
-                    prop_assert!(node.is_cached || !was_cached || may_go, "it went unasked, or after it was wanted again");
-                    prop_assert_eq!(node.is_pinned, should_be_pinned && node.is_cached);
-                    if !node.is_leased && !node.is_pinned {
-                        prop_assert!(!should_go || !node.is_cached, "it has stayed");
-                        (should_go, may_go) = (false, false);
-                    }
-                }
-            }
+            let new = rollouts.into_iter().filter(|it| !it.1 && self.staged.insert(it.0.id.clone()));
+            self.cached.extend(new.map(|it| it.0.model.digest.0[0]));
         }
     }
 }
 
 #[test]
-fn a_local_pin_outlasts_an_earlier_order_that_is_heard_only_afterwards() {
-    let (mut record, mut node) =
-        (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
-    node.obeyed.handle_local(Local::Pin, model(0).digest, 5);
-    node.settle(&record);
-    for is_pinned in [true, true, false] {
-        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
-        node.settle(&record);
-        assert_eq!(node.is_pinned, is_pinned);
+fn a_missed_eviction_waits_for_a_lease_and_any_later_load_calls_it_off() {
+    let mut record = Record::default();
+    let mut node = Machine::with([0, 1], &mut record);
+    node.leased = [0, 1].into();
+    [0, 1].into_iter().for_each(|it| record.order(Verb::Evict, it, 0));
+    node.catch_up(&mut record, None);
+    node.act(None, 1);
+    node.leased.clear();
+    node.catch_up(&mut record, None);
+    assert_eq!(node.cached, [1].into());
+}
+
+#[test]
+fn where_a_local_command_and_an_order_did_not_see_each_other_the_pin_stays_until_the_next() {
+    for (local, fleets) in [(Verb::Pin, Verb::Unpin), (Verb::Unpin, Verb::Pin)] {
+        let mut record = Record::default();
+        let mut node = Machine::with([0], &mut record);
+        record.date = u64::MAX / 2;
+        record.order(fleets, 0, 0);
+        node.act(Some(local), 0);
+        node.restart();
+        node.catch_up(&mut record, None);
+        assert_eq!((node.pinned.len(), node.obeyed.disputed().count()), (1, usize::from(local == Verb::Pin)));
+        record.order(Verb::Unpin, 0, 0);
+        node.catch_up(&mut record, None);
+        assert_eq!((node.pinned.len(), node.obeyed.disputed().count()), (0, 0));
     }
 }
 
 #[test]
-fn with_any_clock_a_local_pin_outlasts_an_order_that_was_heard_and_yields_to_a_new_one() {
-    for date in [0, u64::MAX / 2] {
-        let (mut record, mut node) =
-            (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
-        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(2)));
-        node.settle(&record);
-        node.obeyed.handle_local(Local::Pin, model(0).digest, date);
-        // It has become one of that order's targets.
-        assert_eq!(node.obeyed.review(&record.wanted(), &Member { node: "other".into(), ..me() }), []);
-        record.number = record.number.max(node.obeyed.latest());
-        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
-        node.settle(&record);
-        assert!(!node.is_pinned);
-    }
+fn a_node_that_has_missed_more_than_the_record_remembers_still_obeys_and_keeps_the_rest() {
+    let ([withdrawn, by_fleet, by_hand, idle, loaded, staged], mut record) =
+        ([0, 1, 2, 3, 4, 5], Record::default());
+    let mut node = Machine::with(0..6, &mut record);
+    [withdrawn, by_fleet].into_iter().for_each(|it| record.order(Verb::Pin, it, 0));
+    record.edit(|it| _ = start(it, &rollout(withdrawn, 2), Duration::MAX, true));
+    node.act(Some(Verb::Pin), by_hand);
+    node.catch_up(&mut record, None);
+    record.order(Verb::Cancel, withdrawn, 0);
+    record.order(Verb::Unpin, withdrawn, 0);
+    [withdrawn, by_fleet, by_hand, loaded, staged]
+        .into_iter()
+        .for_each(|it| record.order(Verb::Evict, it, 0));
+    record.evict_others(MOST_SPENT + 1, &targets(0));
+    record.edit(|it| _ = start(it, &rollout(staged, 0), Duration::MAX, true));
+    assert!(record.wanted().orders.iter().all(|it| it.verb == Verb::Pin || it.model.digest.0[0] == 255));
+    node.act(None, loaded);
+    node.catch_up(&mut record, None);
+    assert_eq!(
+        (node.cached, node.pinned),
+        ([by_fleet, by_hand, idle, loaded, staged].into(), [by_fleet, by_hand].into())
+    );
 }
 
 #[test]
-fn a_local_pin_that_is_dropped_for_room_still_outlasts_earlier_orders_and_an_open_one_stays_open() {
-    let (mut record, mut node) =
-        (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
-    record.edit(|it| _ = order(it, Verb::Pin, &model(1), &targets(0)));
-    node.settle(&record);
-    record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
-    node.note(Local::Pin, &record);
-    for version in 0..=MOST_UNORDERED {
-        node.obeyed.handle_local(Local::Load, Digest::of(&version.to_le_bytes()), 100);
-    }
-    assert_eq!(json!(node.obeyed)["versions"].as_object().unwrap().len(), MOST_UNORDERED + 1);
-    let duties = node.obeyed.review(&record.wanted(), &me());
-    assert_eq!(Vec::from_iter(duties.into_iter().map(|it| it.model)), [model(1)]);
-}
-
-#[test]
-fn old_orders_are_dropped_but_not_one_that_holds_back_a_pin_or_a_rollout() {
+fn spent_orders_make_room_but_not_one_that_holds_back_a_pin_or_a_rollout() {
     let mut record = Record::default();
     record.edit(|it| _ = start(it, &rollout(1, 0), Duration::MAX, true));
     for (verb, version, which) in [(Verb::Pin, 0, 0), (Verb::Unpin, 0, 1), (Verb::Evict, 1, 0)] {
-        record.edit(|it| _ = order(it, verb, &model(version), &targets(which)));
+        record.order(verb, version, which);
     }
-    for (version, verb) in (2..200).flat_map(|it| [(it, Verb::Evict), (it, Verb::Unpin)]) {
-        record.edit(|it| _ = order(it, verb, &model(version), &targets(0)));
-    }
-    let wanted = record.wanted();
-    assert_eq!(wanted.orders.len(), MOST_SPENT + 3);
-    assert!(wanted.has_withdrawn(&wanted.rollouts[0], &me()));
-    assert!(wanted.duties(&me()).iter().all(|it| it.action != Action::Pin));
+    let nodes = Vec::from_iter((0..20).map(|it| format!("{it:02000}")));
+    record.evict_others(40, &Targets { nodes, ..targets(0) });
+    assert!((800_000..950_000).contains(&json!(record.wishes).to_string().len()));
+    let mut node = Machine::new("me");
+    node.cached.insert(0);
+    node.catch_up(&mut record, None);
+    assert_eq!((node.cached, node.pinned), ([0].into(), [].into()));
+}
+
+#[test]
+fn what_0_4_0_had_obeyed_stays_over() {
+    let mut record = Record::default();
+    [Verb::Evict, Verb::Unpin].into_iter().for_each(|verb| (0..2).for_each(|it| record.order(verb, it, 0)));
+    let done = |pin: Value, copy: Value| json!({"pin": pin, "copy": copy, "heard": 4, "is_named": true, "is_leaving": false});
+    let (by_number, by_date) = (json!({"number": 4, "date": 0}), json!({"number": 0, "date": 5}));
+    let versions = json!({model(0).digest.to_string(): done(by_number.clone(), by_date.clone()), model(1).digest.to_string(): done(by_date, by_number)});
+    let obeyed = serde_json::from_str(&json!({"versions": versions, "floor": 0}).to_string()).unwrap();
+    let mut node = Machine { obeyed, cached: [0, 1].into(), pinned: [0].into(), ..Machine::new("me") };
+    node.catch_up(&mut record, None);
+    assert_eq!((node.cached, node.pinned), ([0, 1].into(), [0].into()));
 }
 
 #[test]
@@ -267,29 +253,69 @@ fn keys_never_change_and_ignore_order_and_a_sites_slash() {
     );
 }
 
+/// Returns what the fleet then follows.
+fn look(
+    record: &mut Record,
+    agreed: &mut Option<Resolved>,
+    (in_store, version): (u64, u8),
+    is_foreign: bool,
+) -> ModelRef {
+    let fleets = Resolved::of("m:prod", &record.wishes).unwrap();
+    let (now, has) =
+        (Resolved { model: model(version), in_store }, (!is_foreign).then_some(fleets.model.clone()));
+    let seen = Sighting { now, before: agreed.clone(), has };
+    record.edit(|it| move_tag(it, "m:prod", &seen));
+    if seen.may_follow(&fleets) {
+        *agreed = Some(seen.now);
+    }
+    let rollouts = record.wanted().rollouts;
+    assert_eq!(rollouts[0].model, model(9), "it has left its place in the file");
+    rollouts[1].model.clone()
+}
+
+fn declared(now: Resolved) -> Record {
+    let (mut record, file) = (
+        Record::default(),
+        [
+            rollout(9, 0),
+            Rollout { declared: Some("m:prod".into()), model: now.model.clone(), ..rollout(0, 0) },
+        ],
+    );
+    record.edit(|it| {
+        _ = declare(it, &file, &[("m:prod".into(), Sighting { now, before: None, has: None })].into())
+    });
+    record
+}
+
 proptest! {
-    /// Each step is by a node whose store has got as far as one of the tag's moves, or else has another store.
     #[test]
-    fn a_declared_tag_names_the_latest_move_that_any_node_has_seen_and_keeps_its_place_in_the_file(
-        moves in vec(0..3u8, 8),
-        steps in vec((0..8usize, prop::bool::weighted(0.2), prop::bool::weighted(0.2)), 0..20),
-    ) {
-        let (mut record, mut latest) = (Record::default(), 0);
-        for (step, is_apply, is_foreign) in [(0, true, false)].into_iter().chain(steps) {
-            let history = (0..=step).rev().map(|it| (model(moves[it]), it as u64 + 100 * u64::from(is_foreign))).collect();
-            let (seen, before) = (Sighting { in_store: step as u64, model: model(moves[step]), history }, record.wanted().rollouts);
-            let file = [rollout(9, 0), Rollout { declared: Some("m:prod".into()), ..rollout(moves[step], 0) }];
-            record.edit(|it| match is_apply {
-                true => assert_eq!(declare(it, &file, &[("m:prod".into(), seen)].into()).is_ok(), step >= latest && !is_foreign),
-                false => move_tag(it, "m:prod", &seen),
-            });
-            latest = if is_foreign { latest } else { latest.max(step) };
-            let now = record.wanted().rollouts;
-            prop_assert_eq!([&now[0].model, &now[1].model], [&model(9), &model(moves[latest])]);
-            prop_assert!(is_apply || (before[1].id == now[1].id) == (before[1].model == now[1].model));
+    fn a_declared_tag_is_followed_whatever_the_stores_numbers_do(moves in vec((0..3u64, 0..3u8), 1..10)) {
+        let first = Resolved { in_store: moves[0].0, model: model(moves[0].1) };
+        let (mut record, mut agreed, mut last) = (declared(first.clone()), Some(first), moves[0]);
+        for now in moves {
+            prop_assert_eq!(look(&mut record, &mut agreed, now, false), model(now.1), "after {:?}", last);
+            last = now;
         }
-        record.edit(|it| _ = declare(it, &[], &BTreeMap::new()));
-        record.edit(|it| move_tag(it, "m:prod", &Sighting { in_store: 99, model: model(0), history: Vec::new() }));
-        prop_assert_eq!(record.wishes.len(), 1);
+    }
+
+    /// Each step is by a node whose mirror gets further, or else by one with another store.
+    #[test]
+    fn neither_a_mirror_that_lags_nor_another_store_moves_it(
+        moves in vec(0..3u8, 21),
+        steps in vec((0..3usize, 0..2usize, prop::bool::weighted(0.2)), 0..20),
+    ) {
+        let mut record = declared(Resolved { in_store: 0, model: model(moves[0]) });
+        let mut nodes = [(0, None), (0, None), (0, None)];
+        for (node, further, is_foreign) in steps {
+            let (place, agreed) = &mut nodes[node];
+            let followed = match is_foreign {
+                true => look(&mut record, &mut None, (99, 7), true),
+                false => {
+                    *place += further;
+                    look(&mut record, agreed, (*place as u64, moves[*place]), false)
+                }
+            };
+            prop_assert_eq!(followed, model(moves[nodes.iter().map(|it| it.0).max().unwrap()]));
+        }
     }
 }

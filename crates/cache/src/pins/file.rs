@@ -44,20 +44,28 @@ pub(super) fn encode(list: &List) -> Vec<u8> {
 }
 
 pub(super) fn write(path: &Path, bytes: &[u8]) -> Result<(), Trouble> {
-    let draft = path.with_added_extension("next");
     let folder = chainload_paths::make_dirs(folder_of(path))?;
     require_own(&folder)?;
-    let open =
-        |draft: &Path| File::options().write(true).create(true).truncate(false).mode(0o600).open(draft);
-    let mut file = open(&draft)?;
+    let mut file = open_draft(path)?;
     file.write_all(bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
     file.sync_all()?;
-    let synced =
-        fs::rename(&draft, path).and_then(|()| sync_with_those_above(&File::open(&folder)?, &folder));
-    synced.map_err(|error| Trouble::Unsure(error.to_string()))?;
-    // Keeps room for the next one, since `unpin` may be the only way to free a full disk.
-    _ = open(&draft).and_then(|mut next| next.write_all(&vec![b' '; bytes.len()]));
-    Ok(())
+    let synced = fs::rename(path.with_added_extension("next"), path)
+        .and_then(|()| sync_with_those_above(&File::open(&folder)?, &folder));
+    synced.map_err(|error| Trouble::Unsure(error.to_string()))
+}
+
+/// For the next write, since `unpin` may be the only way to free a full disk.
+pub(super) fn keep_room(path: &Path, bytes: usize) {
+    _ = open_draft(path).and_then(|mut next| next.write_all(&vec![b' '; bytes]));
+}
+
+fn open_draft(path: &Path) -> io::Result<File> {
+    File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path.with_added_extension("next"))
 }
 
 /// The folder need not exist yet. Nothing tells what an overlay lies on: it may be memory, or go with its container.

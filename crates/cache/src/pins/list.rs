@@ -209,8 +209,9 @@ impl List {
 
     /// Whether the list has all that this folder has heard.
     pub fn explains(&self, seen: &Seen) -> bool {
-        let was_crowded_out = self.began <= Some(seen.heard) && seen.heard < self.crowded_out_before;
-        self.folders.get(&seen.id).map_or(seen.heard == 0 || was_crowded_out, |(at, _)| seen.heard <= *at)
+        let dropped_before = self.crowded_out_before.max(self.folders_from);
+        let was_dropped = self.began <= Some(seen.heard) && seen.heard < dropped_before;
+        self.folders.get(&seen.id).map_or(seen.heard == 0 || was_dropped, |(at, _)| seen.heard <= *at)
     }
 
     /// Whether the folder shows that the list is lost or old. Another list's folder is simply taken on if it has no pins.

@@ -309,6 +309,7 @@ impl Pins {
         }
         if is_news || !is_sound || !is_unchanged {
             file::write(path, &bytes)?;
+            file::keep_room(path, bytes.len());
             *written = bytes.into();
         }
         let mut view = self.view.lock();

@@ -15,7 +15,10 @@ use chainload_client::{
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 
-use super::{Form, Share, Socket, note_choice, prefetch::staging::await_staging};
+use super::{
+    Form, Share, Socket, note_choice,
+    prefetch::staging::{await_staging, left, timed_out},
+};
 use crate::{output, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -68,12 +71,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Error::Refused(Refusal::new(RefusalKind::BadRequest, format_args!("{path}: {cause}")))
     };
     let text = fs::read_to_string(&args.file).with_context(|| format!("cannot read {path}"))?;
+    let explain = |error| match error {
+        Error::NoAgent { .. } if left(deadline).is_zero() => {
+            timed_out("the agent to record it; `chainload status` shows whether it had gone through".into())
+        }
+        error => error.into(),
+    };
     let mut declarations = Vec::new();
     for Model { model: name, tier, only, domains, nodes, select, pin } in
         toml::from_str::<File>(&text).map_err(|it| bad(it.to_string()))?.models
     {
         let given = name.parse::<AnyRef>().map_err(|it| bad(it.to_string()))?;
-        let model = client.resolve_any(&given)?;
+        let model = client.resolve_any(&given).map_err(explain)?;
         note_choice(&given, &model);
         declarations.push(Declaration {
             name,
@@ -84,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             pin,
         });
     }
-    let rollouts = client.apply(declarations)?;
+    let rollouts = client.apply(declarations).map_err(explain)?;
     if !args.form.json {
         output::line(format_args!("models declared: {}", rollouts.len()))?;
     }

@@ -126,7 +126,9 @@ fn describe(outcome: &Outcome, action: Action) -> &str {
 /// Succeeds only if every node that was meant has obeyed, or is absent and will.
 fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> anyhow::Result<()> {
     if let Some(why) = &report.registry_error {
-        bail!("this may have reached only part of the fleet, so repeat it later: {why}");
+        let kind = if report.is_recorded { RefusalKind::OutcomeUnknown } else { RefusalKind::Failed };
+        let cause = format!("this may have reached only part of the fleet, so repeat it later: {why}");
+        return Err(Error::Refused(Refusal::new(kind, cause)).into());
     }
     if let Some(names) = absent(targets, report.outcomes.iter().map(|(member, _)| member)) {
         bail!("the fleet has no {names} that is running; check the name");
@@ -140,7 +142,7 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
         Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
             (RefusalKind::InUse, "stop its readers or unpin it there")
         }
-        Some(Outcome::Unsure(_) | Outcome::NoAnswer) if matches!(action, Action::Pin | Action::Unpin) => {
+        Some(Outcome::Unsure(_) | Outcome::NoAnswer) if action != Action::EvictDryRun => {
             (RefusalKind::OutcomeUnknown, "see to those nodes")
         }
         _ => (RefusalKind::Failed, "see to those nodes"),

@@ -171,7 +171,7 @@ fn no_success_is_claimed_while_agents_return_to_an_etcd_that_forgot_them() -> Re
     cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
     wait_until("the first is back", || registrations() > before)?;
     let (code, said) = outcome(&cluster, &["evict", &model.reference, "--fleet"])?;
-    assert!(code == 1 && said.contains("only part of the fleet"), "{said}");
+    assert!(code == 74 && said.contains("only part of the fleet"), "{said}");
     Ok(())
 }
 

@@ -248,8 +248,9 @@ fn tiers(node: &Node) -> [(&Path, u64); 3] {
     [(&node.accel_dir, TIERS.accel), (&node.ram_dir, TIERS.ram), (&node.disk_dir, TIERS.disk)]
 }
 
-/// Everything in the cache's folder under a tier's directory.
+/// Everything in the cache's folder under a tier's directory. Beside it, the disk has a spare of the node's state.
 fn occupied(dir: &Path) -> HashMap<PathBuf, fs::Metadata> {
     let entries = walkdir::WalkDir::new(dir).same_file_system(true).min_depth(2).into_iter().flatten();
+    let entries = entries.filter(|entry| !entry.path().starts_with(dir.join("state")));
     entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?))).collect()
 }

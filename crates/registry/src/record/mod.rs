@@ -76,10 +76,14 @@ impl Edit {
     }
 
     /// The wishes as they are after it.
-    pub fn outcome(mut self) -> Wishes {
-        self.wishes.retain(|key, _| !self.changes.contains_key(key));
-        self.wishes.extend(self.changes.into_iter().filter_map(|(key, it)| Some((key, it.wish?))));
-        self.wishes
+    pub fn outcome(&self) -> Wishes {
+        let kept = self.wishes.iter().filter(|it| !self.changes.contains_key(it.0));
+        let changed = self.changes.iter().filter_map(|(key, it)| Some((key, it.wish.as_ref()?)));
+        kept.chain(changed).map(|(key, it)| (key.clone(), it.clone())).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
     }
 
     /// With a `lifetime`, it ends by itself once agents have been running for that long.
@@ -110,11 +114,14 @@ impl Record {
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
+        // One that was begun apart has not ended what it never had.
+        let is_apart = self.fleet.zip(other.fleet).is_some_and(|(ours, theirs)| ours != theirs);
+        let [our_floor, their_floor] = if is_apart { [0; 2] } else { [self.floor, other.floor] };
         self.fleet = self.fleet.into_iter().chain(other.fleet).min();
         self.addresses = self.addresses.union(&other.addresses).take(MOST_ADDRESSES).cloned().collect();
-        self.entries.retain(|key, it| it.number > other.floor || other.entries.contains_key(key));
+        self.entries.retain(|key, it| it.number > their_floor || other.entries.contains_key(key));
         for (key, theirs) in &other.entries {
-            if self.entries.get(key).map_or(theirs.number > self.floor, |ours| theirs.beats(ours)) {
+            if self.entries.get(key).map_or(theirs.number > our_floor, |ours| theirs.beats(ours)) {
                 self.entries.insert(key.clone(), theirs.clone());
             }
         }
@@ -125,7 +132,7 @@ impl Record {
         Edit::new(self.highest().saturating_add(1).max(date.as_millis() as u64), self.wishes())
     }
 
-    fn highest(&self) -> u64 {
+    pub(crate) fn highest(&self) -> u64 {
         self.entries.values().fold(self.floor, |highest, it| highest.max(it.number))
     }
 

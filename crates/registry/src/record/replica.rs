@@ -71,14 +71,22 @@ impl Replica {
     /// A backup names the addresses at which it was taken. An agent brings what it knows to one from any address that it
     /// has had, but not back to such an address, so a drill's changes stay out of the original.
     pub fn hear(&mut self, stored: &Record) {
-        self.glimpse(stored);
+        self.glimpse(stored, None);
         self.former = None;
         self.own.record.merge(stored);
     }
 
-    /// For a record under another secret, while there is none under ours. If it is of the fleet that we remember, that
-    /// has changed its secret all at once. Nothing is taken from it.
-    pub fn glimpse(&mut self, stored: &Record) {
+    pub fn has_former(&self) -> bool {
+        self.former.is_some()
+    }
+
+    /// For a record under another secret. If it is of the fleet that we remember, that has changed its secret all at once.
+    /// Nothing is taken from it. A new node may have begun `ours` meanwhile; but if that has wishes and is the older,
+    /// it is this agent that had the wrong secret.
+    pub fn glimpse(&mut self, stored: &Record, ours: Option<&Record>) {
+        if ours.is_some_and(|it| it.fleet < stored.fleet && !it.wishes().is_empty()) {
+            return;
+        }
         let names = |addresses: &BTreeSet<_>| !addresses.is_disjoint(&stored.addresses);
         let is_restored = |it: &mut Memory| {
             let is_back =

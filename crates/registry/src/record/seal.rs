@@ -24,6 +24,12 @@ pub fn open(text: &str, security: &Security) -> Option<Opened> {
     Some(Opened { record: serde_json::from_str(json).ok()?, is_fully_sealed })
 }
 
+/// Whether one of our secrets has sealed what is no record to this release.
+pub fn is_unreadable(text: &str, security: &Security) -> bool {
+    open(text, security).is_none()
+        && text.lines().take(2 * MOST_OTHERS).any(|it| check(it, security).is_some())
+}
+
 /// Whoever has sealed them, if anybody.
 pub fn unchecked(text: &str) -> impl Iterator<Item = Record> {
     text.lines().take(2 * MOST_OTHERS).filter_map(|line| serde_json::from_str(line.split_once(' ')?.1).ok())

@@ -178,11 +178,22 @@ fn edits_follow_an_agent_to_a_new_secret_only_within_their_fleet() {
         (&theirs, None, 0),
         (&None, None, 0),
         (&ours, None, 1),
+        (&ours, theirs.clone(), 1),
         (&None, ours.clone(), 1),
     ] {
         let mut moved = Replica::recall(&["etcd".into()], &["new".into()], saved(&agent));
-        other.iter().for_each(|it| moved.glimpse(it));
+        other.iter().for_each(|it| moved.glimpse(it, stored.as_ref()));
         write(&mut moved, &mut stored, 3, |_| {});
         assert_eq!(stored.unwrap().wishes().len(), count);
     }
+}
+
+#[test]
+fn a_record_that_was_begun_afresh_drops_nothing_of_the_real_one_however_much_it_has_ended() {
+    let ([mut old, mut new], mut stored) = ([(); 2].map(|()| at("etcd", None)), None);
+    write(&mut old, &mut None, 1, |it| it.put("pin".into(), json!(1), None));
+    (0..2 * MOST_ENDED).for_each(|key| write(&mut new, &mut stored, 5000, |it| it.end(key.to_string())));
+    write(&mut old, &mut stored, 6000, |_| {});
+    new.hear(stored.as_ref().unwrap());
+    assert!([old, new].iter().all(|it| json!(it.record().wishes()) == json!({"pin": 1})));
 }

@@ -155,6 +155,7 @@ fn watch(
 
 fn repeats(new: &Rollout, old: &Rollout) -> bool {
     new.number > old.number
+        && (new.declared.is_some(), new.pin) == (old.declared.is_some(), old.pin)
         && (&new.model, &new.only, new.tier, &new.targets) == (&old.model, &old.only, old.tier, &old.targets)
 }
 

@@ -169,7 +169,7 @@ fn nor_does_such_an_evict_undo_a_later_prefetch() -> Result<()> {
     held_up.overtake("evict", &["prefetch", &node], |it| it["ready"] == true)
 }
 
-/// Passes a call on, but hands over a message that names the node, as only a command does.
+/// Passes a call on, but hands over a message that names the node, as only a command and its trial do. A trial passes.
 fn pass_until(
     node: &str,
     mut near: TcpStream,
@@ -182,7 +182,11 @@ fn pass_until(
         let count = near.read(&mut buffer)?;
         match &buffer[..count] {
             [] => return far.shutdown(Shutdown::Both),
-            bytes if gate::contains(bytes, node) && gate::contains(bytes, "llama") => {
+            bytes
+                if gate::contains(bytes, node)
+                    && gate::contains(bytes, "llama")
+                    && !gate::contains(bytes, "dry_run") =>
+            {
                 return hold.send(Held { far, command: bytes.to_vec(), answers }).map_err(io::Error::other);
             }
             bytes => far.write_all(bytes)?,

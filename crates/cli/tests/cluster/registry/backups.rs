@@ -76,7 +76,7 @@ fn an_agent_of_a_copy_of_etcd_does_not_command_the_fleet_nor_bring_its_commands_
     let drill = start_with(&cluster, 1, &[("--etcd", &flag(&copy, 0, "--etcd"))])?;
     wait_until("it has joined the copy", || is_connected(&cluster, 1))?;
     let (code, said) = outcome(&cluster, 1, &["evict", &model.reference, "--fleet"])?;
-    assert!(code == 1 && said.contains("no such order"), "{said}");
+    assert!(code == 74 && said.contains("no such order"), "{said}");
     drop(drill);
     cluster.start_agents([1])?;
     wait_until("it has joined the real fleet", || cached(&cluster, 1, &model)["ready"] == true)?;

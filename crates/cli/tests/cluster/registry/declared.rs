@@ -1,6 +1,6 @@
 //! `apply`, and what ends a rollout.
 
-use chainload_lab::{Model, Shape, Tiers};
+use chainload_lab::{Fault, Model, Shape, Tiers};
 
 use super::{rollouts::wanted, *};
 use crate::{
@@ -29,11 +29,7 @@ fn a_declared_tag_is_staged_pinned_and_followed_on_old_and_new_nodes_until_it_is
         cluster.publish(folder, Shape::of(1000)).unwrap();
         cluster.publish_folder(folder, "llama", Shape::of(1000).chunk_bytes).unwrap()
     });
-    let tag = |model: &Model| {
-        let mut tag = cluster.command();
-        tag.args(["tag", &model.reference, "prod", "--store"]).arg(cluster.store_dir());
-        assert!(tag.status().unwrap().success());
-    };
+    let tag = |model| tag(&cluster, model);
     tag(&first);
     let (code, said) =
         apply(&cluster, "[[models]]\nmodel = 'llama:prod'\nselect = ['pool!=cpu']\npin = true")?;
@@ -72,7 +68,7 @@ fn a_declared_version_that_a_reader_displaces_is_missing_until_there_is_room_aga
 }
 
 #[test]
-fn a_withdrawal_spares_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_nodes() -> Result<()> {
+fn an_eviction_that_every_node_refuses_changes_nothing_for_new_ones() -> Result<()> {
     let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
     cluster.start_agents([0])?;
     let model = cluster.publish("llama", Shape::of(100_000))?;
@@ -81,8 +77,7 @@ fn a_withdrawal_spares_a_lease_refuses_no_load_and_keeps_a_rollout_from_new_node
     reader.served()?;
     assert_eq!(outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?.0, 76);
     cluster.start_agents([1])?;
-    wait_until("it says so", || printed(&cluster, 1, &["status"]).is_ok_and(|it| it.contains("2 failed")))?;
-    assert!(cached(&cluster, 1, &model).is_null());
+    wait_until("it is staged", || cached(&cluster, 1, &model)["ready"] == true)?;
     cluster.load(0, &model)?.served()?;
     reader.served()?;
     drop(reader);
@@ -110,11 +105,7 @@ fn a_senior_whose_store_lags_neither_holds_a_tag_back_nor_rolls_it_back() -> Res
         cluster.publish(folder, Shape::of(1000)).unwrap();
         cluster.publish_folder(folder, "llama", Shape::of(1000).chunk_bytes).unwrap()
     });
-    let tag = |model: &Model| {
-        let mut tag = cluster.command();
-        tag.args(["tag", &model.reference, "prod", "--store"]).arg(cluster.store_dir());
-        assert!(tag.status().unwrap().success());
-    };
+    let tag = |model| tag(&cluster, model);
     tag(&first);
     let mirror = tempfile::tempdir()?;
     assert!(Command::new("cp").arg("-aT").arg(cluster.store_dir()).arg(mirror.path()).status()?.success());
@@ -213,14 +204,14 @@ fn a_pinned_declaration_outlasts_the_eviction_that_it_refuses() -> Result<()> {
 }
 
 #[test]
-fn one_that_has_yielded_refuses_an_eviction_too_since_it_would_come_back() -> Result<()> {
+fn evict_finds_nothing_of_one_that_has_yielded_and_it_still_comes_back() -> Result<()> {
     let (cluster, [higher, lower]) = tight_node()?;
     apply(&cluster, &pinned(&[&higher, &lower]))?;
-    assert_eq!(outcome(&cluster, 0, &["evict", &lower.reference, "--fleet"])?.0, 76);
-    for model in [&lower, &higher] {
-        let (code, said) = outcome(&cluster, 0, &["evict", &model.reference])?;
-        assert!(code == 76 && said.contains("chainload apply") && !said.contains("unpin"), "{said}");
-    }
+    assert_eq!(outcome(&cluster, 0, &["evict", &lower.reference])?.0, 66);
+    assert!(printed(&cluster, 0, &["evict", &lower.reference, "--fleet"])?.contains("not cached"));
+    let (code, said) = outcome(&cluster, 0, &["evict", &higher.reference])?;
+    assert!(code == 76 && said.contains("chainload apply") && !said.contains("unpin"), "{said}");
+    assert!(printed(&cluster, 0, &["status"])?.contains("fit beside"));
     Ok(())
 }
 
@@ -245,4 +236,144 @@ fn a_declared_pin_keeps_only_its_part_and_an_operators_keeps_all() -> Result<()>
         assert_eq!(held, if has_operator { 2_000_000 } else { 500_000 });
     }
     Ok(())
+}
+
+fn tag(cluster: &Cluster, model: &Model) {
+    let mut tag = cluster.command();
+    assert!(
+        tag.args(["tag", &model.reference, "prod", "--store"])
+            .arg(cluster.store_dir())
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn llama(cluster: &Cluster, folder: &str, bytes: u64) -> Model {
+    Shape::of(bytes).write(&cluster.store_dir().join(folder)).unwrap();
+    cluster.publish_folder(folder, "llama", 64 << 10).unwrap()
+}
+
+#[test]
+fn a_declared_tag_is_followed_through_a_restore_of_the_store_and_status_says_if_it_cannot_be() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let [first, second] = ["a", "b"].map(|it| llama(&cluster, it, 1000));
+    let shell = |script| {
+        Command::new("sh").args(["-c", script]).current_dir(cluster.store_dir()).status().unwrap().success()
+    };
+    tag(&cluster, &first);
+    assert!(shell("cp -a .chainload backup"));
+    tag(&cluster, &second);
+    assert_eq!(apply(&cluster, "[[models]]\nmodel = 'llama:prod'")?.0, 0);
+    assert!(shell("mv .chainload lost"));
+    wait_until("it says so", || outcome(&cluster, 0, &["status"]).unwrap().1.contains("cannot follow"))?;
+    assert!(shell("mv backup .chainload"));
+    wait_until("it has followed", || cached(&cluster, 0, &first)["ready"] == true)?;
+    wait_until("all is well", || !outcome(&cluster, 0, &["status"]).unwrap().1.contains("TROUBLE"))
+}
+
+#[test]
+fn a_declared_pin_is_kept_while_the_registry_is_away_and_gone_once_apply_has_returned() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let (model, gate) = (cluster.publish("m", Shape::of(1000))?, gate::Gate::open(etcd_addr(&cluster))?);
+    lost_members::stop(&cluster, 0)?;
+    let agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    for scope in [&["--fleet"][..], &[]].repeat(3) {
+        wait_until("it is applied", || apply(&cluster, &pinned(&[&model])).unwrap().0 == 0)?;
+        assert_eq!(apply(&cluster, "models = []")?.0, 0);
+        printed(&cluster, 0, &[&["evict", &model.reference], scope].concat())?;
+    }
+    assert_eq!(apply(&cluster, &pinned(&[&model]))?.0, 0);
+    drop(agent);
+    gate.shut();
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let (code, said) = outcome(&cluster, 0, &["unpin", &model.reference])?;
+    assert!(code == 1 && said.contains("it is declared"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn an_apply_whose_time_runs_out_exits_with_124() -> Result<()> {
+    let (cluster, [model, _]) = tight_node()?;
+    let file = cluster.log_dir.join("models.toml");
+    std::fs::write(&file, pinned(&[&model]))?;
+    let _pause = cluster.strike(Fault::Freeze, &[0])?;
+    assert_eq!(outcome(&cluster, 0, &["apply", file.to_str().unwrap(), "--timeout=2"])?.0, 124);
+    Ok(())
+}
+
+#[test]
+fn neither_a_cancel_nor_an_apply_that_is_refused_ends_anything() -> Result<()> {
+    let (cluster, [good, lost]) = tight_node()?;
+    assert_eq!(apply(&cluster, &pinned(&[&good]))?.0, 0);
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &good.reference, "--cancel"])?.0, 2);
+    std::fs::remove_dir_all(cluster.store_dir().join("b"))?;
+    assert_eq!(apply(&cluster, &pinned(&[&lost]))?.0, 65);
+    assert_eq!(wanted(&cluster, 0), [&*good.reference; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_declared_model_is_tried_again_once_the_store_is_whole_and_stays_evicted_once_it_is() -> Result<()> {
+    let (cluster, [model, other]) = tight_node()?;
+    let [folder, away] = ["a", "away"].map(|it| cluster.store_dir().join(it));
+    std::fs::rename(&folder, &away)?;
+    assert_eq!(apply(&cluster, &format!("[[models]]\nmodel = '{}'", model.reference))?.0, 65);
+    std::fs::rename(&away, &folder)?;
+    wait_until("it is staged", || gauge(&cluster, "ready") == "1")?;
+    printed(&cluster, 0, &["evict", &model.reference])?;
+    assert!(printed(&cluster, 0, &["status"])?.contains("it was evicted; apply"));
+    printed(&cluster, 0, &["prefetch", &other.reference])?;
+    assert!(cached(&cluster, 0, &model).is_null());
+    Ok(())
+}
+
+#[test]
+fn a_pin_gives_way_to_a_higher_model_in_every_tier_that_it_holds() -> Result<()> {
+    for (tiers, [high_in, low_in]) in [
+        (Tiers { accel: 0, ram: 3_000_000, disk: 9_000_000 }, ["tier = 'ram'", "tier = 'disk'"]),
+        (Tiers { accel: 3_000_000, ram: 3_000_000, disk: 0 }, ["tier = 'accel'", ""]),
+    ] {
+        let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+        let [high, low] = ["a", "b"].map(|name| cluster.publish(name, Shape::of(2_000_000)).unwrap());
+        assert_eq!(apply(&cluster, &format!("{}{high_in}", pinned(&[&low])))?.0, 0);
+        apply(&cluster, &format!("{}{high_in}\n{}{low_in}", pinned(&[&high]), pinned(&[&low])))?;
+        assert_eq!(cached(&cluster, 0, &high)["ready"], true, "{high_in}");
+        wait_until("both are pinned", || {
+            [&high, &low].iter().all(|it| cached(&cluster, 0, it)["pinned"] == true)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tags_move_costs_no_other_model_its_pin() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 5_900_000, disk: 20_000_000 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let ([old, new], other) =
+        (["a", "b"].map(|it| llama(&cluster, it, 2_000_000)), cluster.publish("c", Shape::of(2_000_000))?);
+    tag(&cluster, &old);
+    assert_eq!(
+        apply(&cluster, &format!("[[models]]\nmodel = 'llama:prod'\npin = true\n{}", pinned(&[&other])))?.0,
+        0
+    );
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
+    let server = cluster.load(0, &old)?;
+    server.served()?;
+    tag(&cluster, &new);
+    wait_until("the old pin is released", || cached(&cluster, 0, &old)["pinned"] == false)?;
+    wait_until("the new one is decided", || {
+        cluster.nodes[0].log().contains("load queued") || cached(&cluster, 0, &new)["ready"] == true
+    })?;
+    assert!(cached(&cluster, 0, &other)["pinned"] == true && cached(&cluster, 0, &other)["ready"] == true);
+    Ok(())
+}
+
+#[test]
+fn a_command_may_be_as_long_as_the_record() -> Result<()> {
+    let (cluster, [model, _]) = tight_node()?;
+    let nodes = Vec::from_iter((0..2000).map(|it| format!("ip-10-0-123-{it}.us-west-2.compute.internal")));
+    assert_eq!(apply(&cluster, &format!("{}nodes = {nodes:?}", pinned(&[&model])))?.0, 0);
+    start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes", &nodes.join(",")])
 }

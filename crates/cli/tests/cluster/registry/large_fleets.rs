@@ -46,7 +46,7 @@ fn commands_and_rollouts_reach_just_the_selected_nodes_and_name_those_that_are_a
         drop(last);
         assert_eq!((run("evict", &["--select=pool=a,canary!=yes"])?.0, holders()), (0, vec![2]));
         assert_eq!((run("evict", &["--select=pool=a", "--domains=rack-0"])?.0, holders()), (0, vec![2]));
-        assert!(matches!(run("evict", &["--select=pool=b"])?, (1, said) if said.contains("node-1-1")));
+        assert!(matches!(run("evict", &["--select=pool=b"])?, (1 | 74, said) if said.contains("node-1-1")));
 
         assert_eq!(run("prefetch", &["--select=pool=a", "--domains=rack-1"])?.0, 0);
         let _relabelled = start(3, "pool=a")?;
@@ -63,7 +63,7 @@ fn a_node_whose_labels_are_unknown_fails_a_command_that_selects() -> Result<()> 
     let key = format!("/chainload/recent/rack-0/node-0-1\t{}", flag(&cluster, 1, "--advertise"));
     etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode(key)}))?;
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool!=a"])?;
-    assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
+    assert!(code == 74 && said.contains("labels of node-0-1"), "{said}");
     let (code, said) =
         outcome(&cluster, 0, &["prefetch", &model.reference, "--select=pool!=a", "--timeout=100"])?;
     assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");

@@ -135,3 +135,18 @@ fn what_0_4_0_kept_under_the_disk_tier_is_moved_under_a_live_reader() -> Result<
     assert!(is_pinned(&host, &kept) && is_pinned(&host, &declared));
     Ok(())
 }
+
+#[test]
+fn a_disk_that_is_restored_after_forget_gives_up_what_was_evicted_and_fails_no_command() -> Result<()> {
+    let host = Host::new()?;
+    let ([kept, gone], agent) = (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.boot(&[])?);
+    [&kept, &gone].into_iter().try_for_each(|it| host.stage(it))?;
+    host.must(&["pin", &kept])?;
+    host.power_off(agent).and_then(|()| host.shell("mv disk old"))?;
+    let agent = host.agent(&[])?;
+    host.must(&["forget"]).and_then(|_| host.must(&["evict", &gone, "--fleet"]))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf disk && mv old disk"))?;
+    let _agent = host.boot(&[])?;
+    assert!(host.listed(&gone).is_none() && is_pinned(&host, &kept));
+    host.must(&["unpin", &kept]).map(drop)
+}

@@ -49,7 +49,8 @@ fn a_script_that_forgets_a_removed_node_succeeds_and_changes_nothing() -> Result
 }
 
 #[test]
-fn an_agent_that_has_never_reached_etcd_is_not_vouched_for_and_obeys_once_it_does() -> Result<()> {
+fn an_agent_that_has_never_reached_etcd_is_not_vouched_for_and_keeps_what_it_has_loaded_until_it_is_told_again()
+-> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     let gate = Gate::open(etcd_addr(&cluster))?;
     gate.shut();
@@ -61,7 +62,13 @@ fn an_agent_that_has_never_reached_etcd_is_not_vouched_for_and_obeys_once_it_doe
     let (code, said) = evict_everywhere(&cluster, &model)?;
     assert!(code == 0 && said.contains("only registered nodes were checked"), "{said}");
     gate.state().is_shut = false;
-    wait_until("it has obeyed", || cached(&cluster, 1, &model).is_null())
+    wait_until("it says so", || {
+        outcome(&cluster, 0, &["status"]).unwrap().1.contains("did not see each other")
+    })?;
+    assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(cached(&cluster, 1, &model).is_null());
+    Ok(())
 }
 
 #[test]
@@ -174,7 +181,8 @@ fn a_node_that_is_away_while_etcd_is_emptied_is_named_and_listings_warn() -> Res
     await_keys(&cluster, "members", 1)?;
     for words in [&["status"][..], &["ls", "--fleet"], &["evict", &model.reference, "--fleet"]] {
         let (code, said) = outcome(&cluster, 0, words)?;
-        assert!(code == 1 && said.contains("only part of the fleet") && said.contains("node-1-0"), "{said}");
+        assert_eq!(code, if words[0] == "evict" { 74 } else { 1 }, "{said}");
+        assert!(said.contains("only part of the fleet") && said.contains("node-1-0"), "{said}");
     }
     late.heal()?;
     wait_until("it has obeyed", || cached(&cluster, 1, &model).is_null())
@@ -229,7 +237,7 @@ fn a_command_fails_while_agents_return_to_an_etcd_whose_keys_were_deleted() -> R
         await_keys(&cluster, "members", 1)?;
         wait_until("it is back", || is_connected(&cluster, 0))?;
         let (code, said) = outcome(&cluster, 0, &["pin", &model.reference, "--fleet"])?;
-        assert!(code == 1 && said.contains("may still be registering"), "{said}");
+        assert!(code == 74 && said.contains("may still be registering"), "{said}");
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// Returns once node 1 has looked at all orders, which it takes newest first.
+/// Returns once node 1 has looked at all orders. It takes pins first, and then evictions, newest first.
 fn await_orders(cluster: &Cluster, marker: &Model) -> Result<()> {
     wait_until("it has obeyed", || cached(cluster, 1, marker).is_null())
 }
@@ -36,10 +36,12 @@ fn an_eviction_that_is_heard_late_spares_a_later_load() -> Result<()> {
     cluster.start_agents([0])?;
     let _cut_off = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
     await_keys(&cluster, "members", 2)?;
+    let (marker, model) = (held_by(&cluster, &[1])?, cluster.publish("later", Shape::of(1000))?);
     gate.shut();
     await_keys(&cluster, "members", 1)?;
-    let (marker, model) = (marker(&cluster, "--fleet")?, cluster.publish("later", Shape::of(1000))?);
-    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    for model in [&marker, &model] {
+        assert_eq!(evict_everywhere(&cluster, model)?.0, 0);
+    }
     printed(&cluster, 1, &["run", &model.reference, "--", "true"])?;
     wait_until("its lease has ended", || cached(&cluster, 1, &model)["leased"] == false)?;
     gate.state().is_shut = false;

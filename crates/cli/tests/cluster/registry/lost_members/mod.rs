@@ -5,6 +5,7 @@ mod ailing_etcd;
 mod later;
 mod moved;
 mod namesakes;
+mod replays;
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 use rustix::process::Signal;
@@ -18,6 +19,11 @@ use crate::{
 pub fn held_by(cluster: &Cluster, nodes: &[NodeId]) -> Result<Model> {
     let model = cluster.publish("llama", Shape::of(100_000))?;
     nodes.iter().try_for_each(|&node| cluster.load(node, &model)?.served().map(drop))?;
+    // A command that is given now must not pass for one that the load did not see. This waits for its registry too.
+    nodes
+        .iter()
+        .filter(|&&it| is_connected(cluster, it))
+        .try_for_each(|&it| outcome(cluster, it, &["status", "--nodes=none"]).map(drop))?;
     Ok(model)
 }
 

@@ -44,7 +44,10 @@ fn two_agents_at_one_address_are_both_counted_and_reported() -> Result<()> {
     let model = cluster.publish("llama", Shape::of(100_000))?;
     for args in [&["evict", &model.reference, "--fleet"][..], &["doctor"]] {
         let (code, said) = outcome(&cluster, 0, args)?;
-        assert!(code == 1 && said.contains("have both registered"), "{said}");
+        assert!(
+            code == (if args[0] == "evict" { 74 } else { 1 }) && said.contains("have both registered"),
+            "{said}"
+        );
     }
     assert_eq!(json(&cluster, 0, "status")?["silent"][0]["node"], "node-0-1");
     Ok(())
@@ -61,7 +64,7 @@ fn a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target() -> 
         &json!({"key": STANDARD.encode("/chainload/members/elsewhere/old"), "value": value}),
     )?;
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--nodes=old"])?;
-    assert!(code == 1 && said.contains("leads to node-0-1"), "{said}");
+    assert!(code == 74 && said.contains("leads to node-0-1"), "{said}");
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
     Ok(())
 }
