@@ -13,3 +13,6 @@ The copy that stood in for the mapping took that hole, and freeing the reservati
 **Test.** `test_tensors_keep_their_bytes_where_the_kernel_cannot_map_a_file_twice` imitates both kinds of old kernel. It has not been run on a real 5.10.
 
 **Cost.** None.
+
+**Other fallbacks.** `old_kernels` now runs the agent behind a filter that refuses the calls which Linux 5.4 and 5.10 lack: readying pages, huge pages, `mount_setattr` and `close_range`.
+A filter cannot imitate a call that an old kernel answers otherwise, as `statx` does before 5.8.

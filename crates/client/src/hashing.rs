@@ -11,8 +11,10 @@ use std::{
 
 use chainload_model::{ChunkId, Digest, Manifest, Part, VerifiedChunk};
 use chainload_paths::{
-    file_time,
+    FOLDER_TIME, file_time,
+    gate::GATES,
     record::{MAGIC, RECORD, RECORD_OF_PARTS},
+    without_name,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -88,19 +90,23 @@ impl Leased {
             && names.iter().map(|name| self.path.join(name)).all(is_untouched)
     }
 
-    /// The manifest, from the record of a copy in the lease's tier, and what the lease has of it.
+    /// The manifest, and what the lease has of it. Other users cannot list a tier, so the record is found by its name:
+    /// in the copy that has the lease, or in the one that the path has moved to since.
     fn contents(&self) -> Option<(Manifest, Part)> {
-        let prefix = format!("{}.", self.model.digest);
-        let folders = self.lease.ancestors().take(4).flat_map(fs::read_dir).flatten().flatten();
-        let manifest = folders
-            .filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()))
-            .find_map(|it| {
-                let record =
-                    [RECORD, RECORD_OF_PARTS].iter().find_map(|name| fs::read(it.path().join(name)).ok())?;
-                let (_name, _boot, _tiers, _digest, manifest): (&str, &str, Vec<Tier>, Digest, &[u8]) =
-                    postcard::from_bytes(record.strip_prefix(MAGIC)?).ok()?;
-                Manifest::decode(manifest, self.model.digest).ok()
-            })?;
+        let link = without_name(&self.path);
+        let moved = fs::read_link(&link).ok().map(|target| {
+            link.with_file_name(PathBuf::from_iter(target.iter().filter(|&name| name != GATES)))
+        });
+        let manifest = [Some(&self.lease), moved.as_ref()].into_iter().flatten().find_map(|inside| {
+            // A part's folder is `DIGEST-KEY.ID`, beside its copy's.
+            let folder = inside.parent()?;
+            let copy =
+                folder.with_file_name(self.model.digest.to_string()).with_extension(folder.extension()?);
+            let record = [RECORD, RECORD_OF_PARTS].iter().find_map(|name| fs::read(copy.join(name)).ok())?;
+            let (_name, _boot, _tiers, _digest, manifest): (&str, &str, Vec<Tier>, Digest, &[u8]) =
+                postcard::from_bytes(record.strip_prefix(MAGIC)?).ok()?;
+            Manifest::decode(manifest, self.model.digest).ok()
+        })?;
         let part = match &self.part {
             Some(part) => part.resolve(&manifest).ok()?,
             None => Part::whole(&manifest),
@@ -168,6 +174,7 @@ impl Leased {
 
 /// A reader that has dropped its privileges may no longer be able to tell.
 pub(crate) fn seems_changed(file: &Path, model: &ModelRef) -> bool {
-    let time = file_time(&model.digest.to_string());
-    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != time)
+    // A copy from 0.3.0 keeps its time for as long as it is leased.
+    let times = [file_time(&model.digest.to_string()), FOLDER_TIME];
+    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| !times.contains(&it.mtime()))
 }

@@ -122,7 +122,7 @@ fn model_of(asked: &Publish) -> Result<String, String> {
     if !mount.is_some_and(|it| it.mount_flags.is_empty()) {
         return Err("a model is a folder, and takes neither `volumeMode: Block` nor `mountOptions`".into());
     }
-    // Only the immutable flag protects such a mount, and a part's folders never have that.
+    // Only the immutable flag protects such a mount, and a part's folders lose that whenever one of its files is mended.
     let mode = asked.volume_capability.as_ref().and_then(|it| it.access_mode.as_ref());
     if !asked.readonly && (mode != Some(&READ_ONLY_MANY) || attributes.contains_key("only")) {
         return Err("set `readOnly: true` in the pod's `csi` or `persistentVolumeClaim`".into());

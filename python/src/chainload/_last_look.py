@@ -14,6 +14,8 @@ from ._errors import Error, Spoilt
 from ._version import Version
 
 START_OF_1981 = 347_155_200
+# A copy from 0.3.0 keeps this time for as long as it is leased.
+START_OF_2000 = 946_684_800
 # For the agent to hash what was written, or to come back from a restart.
 PATIENCE_SECONDS = 10
 
@@ -140,7 +142,8 @@ class LastLook:
 
     def _seems_changed(self, name: str) -> bool:
         try:
-            return int(os.stat(f"{self._version.path}/{name}").st_mtime) != file_time(self._version.ref)
+            time = int(os.stat(f"{self._version.path}/{name}").st_mtime)
+            return time not in (file_time(self._version.ref), START_OF_2000)
         except OSError as cause:
             # A reader that has dropped its privileges may no longer be able to tell.
             return isinstance(cause, FileNotFoundError)

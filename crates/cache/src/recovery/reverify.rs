@@ -110,7 +110,7 @@ impl Verifier {
             // A whole copy is sealed whole, so that its folders can be made immutable.
             let is_complete = replica.is_complete();
             if !tree.is_closed() && (is_complete || replica.immutable.may_be_on_folders()) {
-                replica.allow_mending();
+                _ = replica.allow_changes(&[]);
             }
             tree.open()?;
             self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
@@ -118,6 +118,7 @@ impl Verifier {
                 && links.as_ref().map_or(Ok(true), |it| it.close(replica))?)
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
+        replica.migrate_times();
         if replica.holds_part(part) {
             replica.handle_seal();
         }
@@ -150,6 +151,7 @@ impl Verifier {
         self.reverify(replica)?;
         let (_turn, files) = (replica.checking.lock(), replica.layout.files());
         self.settle(replica, &Vec::from_iter(files.filter(|&file| replica.model_dir.is_within_reach(file))))
+            .inspect(|()| replica.migrate_times())
     }
 
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
@@ -208,7 +210,7 @@ impl Verifier {
                     Err(Doubt::Unwatchable) if !is_first_look => return Ok(None),
                     Err(Doubt::Unwatchable | Doubt::Untracked) => {}
                     Err(Doubt::Changed(sign)) => {
-                        replica.allow_mending();
+                        replica.allow_mending(file);
                         let path = replica.model_dir.place(file);
                         tracing::warn!(
                             ?path,
@@ -220,7 +222,7 @@ impl Verifier {
                 match replica.observe_afresh(file) {
                     // Its mode was changed before an earlier agent made it immutable.
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                        replica.allow_mending();
+                        replica.allow_mending(file);
                         replica.observe_afresh(file).map(Some)
                     }
                     observed => observed.map(Some),

@@ -2,7 +2,8 @@
 //! where it can, and tells the readers of a file that has changed all the same. A file that is written is withdrawn
 //! even if it has no reader, since a pinned version's path needs no lease.
 //!
-//! A file is hashed only if it shows a sign of a write, so `touch` and `chmod` end nobody. What is known here is
+//! A write that is heard ends its readers even if it is undone. After any lesser sign the file is hashed, so `touch`
+//! and `chmod` end nobody. What is known here is
 //! only in memory, since the next agent hashes all that may have changed.
 
 use std::{
@@ -53,7 +54,10 @@ impl Sentinel {
     }
 
     pub fn has_work(&self) -> bool {
-        self.replicas().iter().any(|it| !it.immutable.is_clear() || it.is_leased() || is_touched(it))
+        let has_old_times = |it: &Replica| it.model_dir.tracker.has_old_times.load(Relaxed);
+        self.replicas()
+            .iter()
+            .any(|it| !it.immutable.is_clear() || it.is_leased() || is_touched(it) || has_old_times(it))
     }
 
     /// Blocks.
@@ -67,6 +71,7 @@ impl Sentinel {
                 if !is_leased || !is_loading(&self.verifier.ledger, &replica) {
                     make_immutable(&replica, is_leased);
                 }
+                replica.migrate_times();
                 if is_leased || is_touched(&replica) {
                     self.look_for_writes(&replica, &mut notes, FILES_PER_ROUND);
                 }
@@ -122,7 +127,7 @@ impl Sentinel {
         self.verifier.look_after_parts(replica, files.iter().copied());
         for (file, flaw) in files.into_iter().filter_map(|file| Some((file, notes.examine(replica, file)?))) {
             replica.tell_readers(file, flaw);
-            replica.allow_mending();
+            replica.allow_mending(file);
             _ = replica.model_dir.discard_if_given_away(file);
             let last = replica.manifest.chunks_of_file(file).next_back();
             let chunk = if let Flaw::Changed(id) = flaw { Some(id) } else { last };
@@ -133,6 +138,7 @@ impl Sentinel {
 
 impl Notes {
     fn examine(&mut self, replica: &Replica, file: usize) -> Option<Flaw> {
+        replica.tell_readers_of_a_write(file);
         let (place, finished) = (replica.folders.in_model(file), replica.model_dir.tracker.finished(file));
         let (writes, found) = (finished.as_ref().map_or(0, |(_, watch)| watch.writes()), stat(&place).ok());
         let is_given_away = found.is_some_and(|found| !is_own(&found));
@@ -143,7 +149,7 @@ impl Notes {
         let has_writer = !is_given_away
             && open_for_reading(&place).is_ok_and(|opened| may_have_writer(&opened, Duration::ZERO));
         let is_as_left = found.zip(finished).is_some_and(|(it, (inode, _))| {
-            it.st_ino == inode && it.st_mtime == replica.model_dir.tracker.file_time
+            it.st_ino == inode && replica.model_dir.tracker.is_our_time(it.st_mtime)
         });
         if is_as_left && writes == 0 && !has_writer {
             self.sound.remove(&file);
@@ -166,7 +172,7 @@ fn is_touched(replica: &Replica) -> bool {
     !replica.model_dir.tracker.touched().is_empty()
 }
 
-/// The seal of a whole copy would clear the flag again.
+/// What its readers had has the flag already, and the rest is behind a read-only gate.
 fn is_loading(ledger: &SharedLedger, replica: &Replica) -> bool {
     !replica.is_complete() && ledger.lock().find(replica.id).is_none_or(|(_, it)| it.is_loading())
 }
@@ -180,13 +186,7 @@ pub(crate) fn protect(replica: &Replica) -> bool {
 }
 
 fn make_immutable(replica: &Replica, on: bool) {
-    let (flag, model) = (&replica.immutable, &replica.model_dir);
-    let outcome = match on {
-        true if flag.covers(model) || replica.is_complete() && !replica.folders.are_all_in_model() => Ok(()),
-        true => flag.set(model),
-        false => flag.clear(model),
-    };
-    if let Err(error) = outcome {
+    if let Err(error) = replica.set_immutable(on) {
         static SAID: Once = Once::new();
         SAID.call_once(|| {
             tracing::info!(%error, "cannot use the immutable flag, so a write by root would end a model's readers")

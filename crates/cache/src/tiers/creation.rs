@@ -76,6 +76,7 @@ impl Replica {
         for (_, dir) in dirs.iter().filter(|(_, dir)| dir.file_name() != self.home().file_name()) {
             if PartFolder::read(dir, self)?.map(|part| self.folder_of(&part.into())).is_none() {
                 Leases(dir).spoil("its folder no longer says which part it has");
+                _ = super::immutable::clear_all(&self.immutable.gate, &dir.join(chainload_gate::MODEL));
                 _ = remove_tree(dir);
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! It is set only from a replica's first reader to its last, so that an idle tier can be deleted like any other folder. The
 //! kernel keeps it through a crash. `model/` gets it first and loses it last, and so tells the next agent.
-//! A replica that holds only parts has it on its finished files alone, since its folders are no reader's.
+//! A replica that holds only parts has it on its finished files, and on the folders of the parts that are leased.
+//! The agent lifts it only from what it must change, so other readers' files keep it.
 
 use std::{
     fs, io,
@@ -56,12 +57,14 @@ impl Immutable {
 
     /// Finds what an earlier agent has set.
     pub fn adopt(&self, model: &ModelDir) {
-        // It is cleared before they are closed.
+        // Only a part's reader leaves it on the files of folders that are closed, and do not have it.
+        let parts = model.part_paths();
         let is_closed = |folder| stat(&folder).is_ok_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME);
         if model.tree.all_folders().any(|folder| is_immutable(&folder)) {
             *self.state.lock() = State::Partly;
-        } else if !model.tree.all_folders().all(is_closed)
-            && model.held_files().any(|file| is_immutable(&file))
+        } else if parts.iter().any(is_immutable)
+            || !(parts.is_empty() && model.tree.all_folders().all(is_closed))
+                && model.held_files().any(|file| is_immutable(&file))
         {
             *self.state.lock() = State::OnFiles(0);
         }
@@ -102,9 +105,9 @@ impl Immutable {
         matches!(*self.state.lock(), State::Partly | State::OnAll { .. })
     }
 
-    /// Due before a file is begun. The finished ones stay immutable, unless the folders are too.
+    /// Due before a file is begun. The finished ones stay immutable.
     pub fn allow_another_file(&self, model: &ModelDir) -> io::Result<()> {
-        if self.may_be_on_folders() { self.clear(model) } else { Ok(()) }
+        if self.may_be_on_folders() { self.lift(model, &[]) } else { Ok(()) }
     }
 
     /// On the files that readers may have by now, and on the folders too if that is all of them.
@@ -139,19 +142,32 @@ impl Immutable {
         Ok(())
     }
 
-    /// Due before the agent changes anything else in `model/`.
+    /// Due before the agent changes these files, or the folders of `model/`.
+    pub fn lift(&self, model: &ModelDir, files: &[usize]) -> io::Result<()> {
+        self.lift_from(&mut self.state.lock(), model, files)
+    }
+
+    /// For a replica that has no readers.
     pub fn clear(&self, model: &ModelDir) -> io::Result<()> {
         let mut state = self.state.lock();
+        if *state != State::Clear {
+            self.lift_from(&mut state, model, &Vec::from_iter(0..model.tracker.file_count()))?;
+            *state = State::Clear;
+            self.may_be_set.store(false, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn lift_from(&self, state: &mut State, model: &ModelDir, files: &[usize]) -> io::Result<()> {
         *state = match *state {
             State::Clear => return Ok(()),
             State::OnFiles(_) => State::OnFiles(0),
             State::Partly | State::OnAll { .. } => State::Partly,
         };
         self.gate.require_answers()?;
-        (0..model.tracker.file_count()).try_for_each(|file| self.flag_file(model, file, false))?;
+        files.iter().try_for_each(|&file| self.flag_file(model, file, false))?;
         self.flag_folders(model, false, |_| {})?;
-        *state = State::Clear;
-        self.may_be_set.store(false, SeqCst);
+        *state = State::OnFiles(0);
         Ok(())
     }
 
@@ -225,7 +241,7 @@ pub(crate) fn is_set_on_any(place: &TierPath) -> bool {
 }
 
 /// What has gone, or is not ours, is left alone.
-fn flag(gate: &Gate, place: &TierPath, on: bool) -> io::Result<()> {
+pub(super) fn flag(gate: &Gate, place: &TierPath, on: bool) -> io::Result<()> {
     let is_ours = stat(place).is_ok_and(|it| is_own(&it) && (kind(&it).is_file() || kind(&it).is_dir()));
     if !is_ours || !is_beneath_own_folders(place) {
         return Ok(());

@@ -23,6 +23,7 @@ pub(crate) mod orphans;
 pub(crate) mod part_folder;
 mod part_links;
 pub(crate) mod proofs;
+mod protection;
 pub(crate) mod readers_view;
 pub(crate) mod record;
 pub(crate) mod removal;

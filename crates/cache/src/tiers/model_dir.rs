@@ -55,6 +55,11 @@ impl ModelDir {
         self.folders.home().join(MODEL)
     }
 
+    /// The same of each part.
+    pub fn part_paths(&self) -> Vec<TierPath> {
+        self.folders.parts().iter().map(|dir| dir.join(MODEL)).collect()
+    }
+
     pub fn place(&self, file: usize) -> TierPath {
         self.folders.locate(file).0
     }

@@ -14,16 +14,17 @@ use std::{
     },
 };
 
-use chainload_gate::MODEL;
+use chainload_gate::{Gate, MODEL};
 use chainload_model::Part;
 use parking_lot::Mutex;
 
 use super::{
     files::{
-        Linker, hard_link, is_same_file, make_dirs, read_link, remove, remove_tree, rename, set_mode, stamp,
-        stat,
+        Linker, hard_link, is_immutable, is_same_file, make_dirs, read_link, remove, remove_tree, rename,
+        set_mode, stamp, stat,
     },
     folders::{DRAFT, Folders, unshare},
+    immutable::flag,
     replica::Replica,
     root::TierPath,
     tracking::fingerprint,
@@ -64,7 +65,29 @@ impl PartLinks {
         })
     }
 
+    /// Sets or clears the immutable flag on its folders. `model/` gets it first, and loses it last.
+    pub fn set_immutable(&self, gate: &Gate, on: bool) -> io::Result<()> {
+        let mut folders = self.all_folders();
+        if folders.iter().all(|it| is_immutable(it) == on) {
+            return Ok(());
+        }
+        if !on {
+            folders.reverse();
+        }
+        let was_closed = self.is_closed();
+        gate.require_answers().and_then(|()| folders.iter().try_for_each(|it| flag(gate, it, on)))?;
+        if was_closed { self.note_if_right().map(drop) } else { Ok(()) }
+    }
+
     fn remake(&self, replica: &Replica) -> io::Result<bool> {
+        // As an earlier agent has left them, whose flag this one may be unable to lift.
+        if self.all_folders().iter().all(is_immutable)
+            && self.unshared(replica).next().is_none()
+            && self.note_if_right()?
+        {
+            return Ok(true);
+        }
+        self.set_immutable(&replica.immutable.gate, false)?;
         match self.make() {
             // What root has made can be moved aside, if not removed.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -77,6 +100,10 @@ impl PartLinks {
         self.all_folders()
             .iter()
             .try_for_each(|folder| stamp(folder, 0o555, chainload_paths::FOLDER_TIME))?;
+        self.note_if_right()
+    }
+
+    fn note_if_right(&self) -> io::Result<bool> {
         // In this order, so that a change shows either here or in the next fingerprint.
         let closed = self.fingerprint();
         let is_right = self.strays()?.is_empty() && self.first_wrong().is_none();
@@ -142,9 +169,10 @@ impl PartLinks {
     pub fn empty(&self, replica: &Replica) {
         if self.is_unwanted.load(SeqCst) {
             let take = |file| relink(replica, file, || unshare(&self.folders, &self.dir, file));
-            _ = replica
-                .model_dir
-                .without_changes(|| self.files().filter(|&it| self.is_shared(it)).try_for_each(take));
+            _ = replica.model_dir.without_changes(|| {
+                self.set_immutable(&replica.immutable.gate, false)?;
+                self.files().filter(|&it| self.is_shared(it)).try_for_each(take)
+            });
         }
         self.keep();
     }

@@ -20,6 +20,8 @@ pub(crate) enum Flaw {
     Gone,
     Resized,
     Changed(ChunkId),
+    /// Its bytes may be right again.
+    Written,
     /// Its bytes may be right, but it is about to be taken away, and fetched again.
     GivenAway,
 }
@@ -61,6 +63,7 @@ impl fmt::Display for Flaw {
         f.write_str(match self {
             Self::Gone => "was deleted or moved",
             Self::Resized => "was written, and has another size",
+            Self::Written => "was written",
             Self::Changed(_) => "was written, or has rotted in memory",
             Self::GivenAway => "is no longer the agent's, and must be fetched again",
         })

@@ -193,7 +193,7 @@ impl Replica {
         }
         // First, since the next agent forgets the marks of a file that is not there.
         self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
-        source.allow_changes()?;
+        source.allow_changes(&[file])?;
         self.immutable.allow_another_file(&self.model_dir)?;
         self.model_dir.take(&source.model_dir, file)?;
         source.open_files.handle_departure(file);
@@ -235,7 +235,7 @@ impl Replica {
         if !self.is_on_disk() && stat(&self.folders.in_model(file)).is_ok_and(|it| kind(&it).is_file()) {
             self.tell_readers(file, Flaw::GivenAway);
             // A flag that nobody may clear is root's, and its folder is set aside. A gate may come back.
-            self.allow_changes()
+            self.allow_changes(&[file])
                 .or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(it) })?;
         }
         _ = self.immutable.allow_another_file(&self.model_dir);
@@ -369,7 +369,7 @@ impl Replica {
             self.tell_readers_of_ranges(id);
         };
         tell();
-        self.allow_mending();
+        self.allow_mending(file);
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         // If this fails, so does the load that would mend the file.
         _ = self.model_dir.withdraw(file);
@@ -380,16 +380,6 @@ impl Replica {
         // Until now it could still be offered.
         tell();
         was_held
-    }
-
-    /// No change may follow a failure. An immutable file would pass for root's, and take its whole folder from the readers.
-    pub(crate) fn allow_changes(&self) -> io::Result<()> {
-        self.immutable.clear(&self.model_dir)
-    }
-
-    /// For a file that may be wrong, and so must leave readers' reach at any price.
-    pub(crate) fn allow_mending(&self) {
-        _ = self.allow_changes();
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {

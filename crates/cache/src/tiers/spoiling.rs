@@ -1,6 +1,6 @@
 //! Which of a replica's readers must be told that they cannot go on, and why.
 
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 use chainload_model::{ChunkId, Part};
 
@@ -10,6 +10,7 @@ use super::{
     replica::Replica,
     tracking::Observed,
 };
+use crate::ledger::backend::StoredReplica;
 
 impl Replica {
     /// Readies a file to be hashed. That takes one of the wrong shape from its readers, so they are told.
@@ -23,21 +24,36 @@ impl Replica {
             }
         };
         look();
-        self.migrate_time(file);
+        self.tell_readers_of_a_write(file);
         let observed = self.model_dir.observe_afresh(file);
         look();
         observed
     }
 
-    /// Finishing a file gives it its version's time, but cannot do so for one that 0.3.0 left immutable.
-    fn migrate_time(&self, file: usize) {
-        let (place, time) = (self.folders.in_model(file), self.model_dir.tracker.file_time);
-        if self.immutable.may_be_set()
-            && own_file(&place).is_some_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME)
-            && let Err(error) =
-                self.immutable.lifted(&self.model_dir, &place, || stamp(&place, FILE_MODE, time))
-        {
-            tracing::warn!(?place, %error, "an immutable file keeps the date that an older agent gave it");
+    /// They may have read what was written, whatever the file holds now.
+    pub(crate) fn tell_readers_of_a_write(&self, file: usize) {
+        if self.model_dir.tracker.finished(file).is_some_and(|(_, watch)| watch.take_write()) {
+            self.tell_readers(file, Flaw::Written);
+        }
+    }
+
+    /// Gives the files that 0.3.0 left their version's time, once no reader could take that for a write. `checking` is held.
+    pub(crate) fn migrate_times(&self) {
+        let tracker = &self.model_dir.tracker;
+        if !tracker.has_old_times.load(Relaxed) || self.is_leased() {
+            return;
+        }
+        tracker.has_old_times.store(false, Relaxed);
+        for file in self.layout.files().filter(|&file| tracker.is_finished(file)) {
+            let place = self.folders.in_model(file);
+            let restamp = || {
+                self.immutable.lifted(&self.model_dir, &place, || stamp(&place, FILE_MODE, tracker.file_time))
+            };
+            if own_file(&place).is_some_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME)
+                && let Err(error) = tracker.excuse_stamping(file, &place, restamp)
+            {
+                tracing::warn!(?place, %error, "a file keeps the date that an older agent gave it");
+            }
         }
     }
 

@@ -134,7 +134,7 @@ impl StoredReplica for Replica {
             let seen_off = see_off(&self.immutable.gate, folders.iter().map(|it| &it.dir), doomed);
             let (_busy, turn) = (busy, self.checking.lock());
             let outcome = seen_off
-                .and_then(|()| self.allow_changes())
+                .and_then(|()| self.allow_changes(&files))
                 .and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));
             drop(turn);
             self.open_files.await_senders();

@@ -4,7 +4,15 @@
 //! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
 //! gets it. That includes what an earlier agent left with no [proof](super::proofs), since nobody watched in between.
 
-use std::{fs::File, io, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use chainload_model::Manifest;
 use parking_lot::Mutex;
@@ -27,6 +35,8 @@ pub(crate) struct Tracker {
     pub watcher: Arc<FileWatcher>,
     /// The modification time of each finished file.
     pub file_time: i64,
+    /// Some have kept the time that 0.3.0 gave every file, for the sake of its readers.
+    pub has_old_times: AtomicBool,
     manifest: Arc<Manifest>,
     folders: Arc<Folders>,
     states: Mutex<Vec<State>>,
@@ -63,6 +73,7 @@ impl Tracker {
         Self {
             watcher,
             file_time,
+            has_old_times: false.into(),
             states: Mutex::new(vec![State::Unopened; manifest.files().len()]),
             manifest,
             folders,
@@ -144,7 +155,9 @@ impl Tracker {
             return Ok(());
         }
         if is_only_ours {
-            self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE, self.file_time))?;
+            let time = if self.is_our_time(found.st_mtime) { found.st_mtime } else { self.file_time };
+            self.has_old_times.fetch_or(time != self.file_time, Relaxed);
+            self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE, time))?;
         }
         crate::crash::point("file made read-only");
         // Only now, since a link that was made during the stamp went unheard. A writer that has gone left its event.
@@ -192,6 +205,26 @@ impl Tracker {
     ) -> io::Result<()> {
         self.finished(file).inspect(|(_, watch)| self.watcher.watch_inode(path, watch, true));
         self.excuse(file, path, differs_only_in_names, link)
+    }
+
+    /// The same for `stamp`, which gives it its version's time.
+    pub fn excuse_stamping(
+        &self,
+        file: usize,
+        path: &TierPath,
+        stamp: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let is_only_that = |before: &Stat, after: &Stat| {
+            let mut dated = *before;
+            dated.st_mtime = after.st_mtime;
+            differs_only_in_flags(&dated, after)
+        };
+        self.excuse(file, path, is_only_that, stamp)
+    }
+
+    /// Whether an agent may have given a file this modification time.
+    pub fn is_our_time(&self, time: i64) -> bool {
+        time == self.file_time || time == chainload_paths::FOLDER_TIME
     }
 
     fn excuse(

@@ -81,6 +81,8 @@ pub(crate) struct FileWatch {
     has_fired: AtomicBool,
     /// How many of its events may have changed the bytes at its name. These are counted after it has fired too.
     writes: AtomicU32,
+    /// One of those was a `write` or a cut, and nobody has been told yet.
+    has_untold_write: AtomicBool,
     is_blind: AtomicBool,
     /// The events that the agent itself is causing.
     excused: AtomicU32,
@@ -292,6 +294,10 @@ impl FileWatch {
         self.writes.load(SeqCst)
     }
 
+    pub fn take_write(&self) -> bool {
+        self.has_untold_write.swap(false, SeqCst)
+    }
+
     pub fn has_lost_inode(&self) -> bool {
         self.has_lost_inode.load(SeqCst)
     }
@@ -316,6 +322,7 @@ impl FileWatch {
         } else {
             what.bits() & self.excused.load(SeqCst) != 0
         };
+        self.has_untold_write.fetch_or(!is_own && what.contains(ReadFlags::MODIFY), SeqCst);
         match is_own {
             true => {}
             false if what == ReadFlags::ATTRIB => self.has_fired.store(true, SeqCst),

@@ -92,6 +92,59 @@ fn a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes() -> Res
     Ok(())
 }
 
+/// Such a user cannot list the tier.
+#[test]
+fn and_for_a_user_that_is_neither_root_nor_the_agents() -> Result<()> {
+    for flags in [&[][..], &["--only=0"]] {
+        let Some(host) = Host::for_root()? else { return Ok(()) };
+        let host = host.unprivileged()?;
+        let (model, agent) = (host.publish("a", &[CHUNK; 2])?, host.agent(&["--socket-mode=666"])?);
+        let words = [&["run", &model], flags, &["--", "sh", "-c", "echo $0; read _; true", "{}"]].concat();
+        let mut run = Background::start(&mut host.command_as(Some(STRANGER), &words))?;
+        let file = Path::new(&run.lines().next().expect("it has started")).join("0");
+        drop(agent);
+        let (opened, time) = (File::options().write(true).open(&file)?, file.metadata()?.modified()?);
+        (&opened).write_all(b"tuned weights").and_then(|()| opened.set_modified(time))?;
+        run.0.stdin.take();
+        assert_eq!(run.exit_code()?, 65, "{flags:?}");
+    }
+    Ok(())
+}
+
+/// It copies the file's wrong bytes, and puts the right ones back.
+const UNDOES: &str = "chmod u+w $0/0; cat $0/1 1<>$0/0; cmp $0/0 $0/1 && cat store/a/0 1<>$0/0";
+
+#[test]
+fn a_write_that_is_undone_fails_a_reader_of_files_that_have_no_flag() -> Result<()> {
+    for has_a_second_reader in [false, true] {
+        let host = Host::new()?.unprivileged()?;
+        let (model, _agent) = (host.publish("a", &[CHUNK; 2])?, host.agent(&[])?);
+        let mut run = Background::start(&mut host.run(&model, &format!("{UNDOES} && echo && read _; true")))?;
+        run.lines().next();
+        if has_a_second_reader {
+            // It has the file hashed, which finds it right.
+            host.load(&model)?;
+        }
+        run.0.stdin.take();
+        assert_eq!(run.exit_code()?, 65, "with a second reader: {has_a_second_reader}");
+        host.load(&model)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_does_one_that_no_agent_hears() -> Result<()> {
+    let host = Host::new()?.unprivileged()?;
+    let (model, agent) = (host.publish("a", &[CHUNK; 2])?, host.agent(&[])?);
+    let mut run = Background::start(&mut host.run(&model, &format!("echo; read _; {UNDOES}")))?;
+    run.lines().next();
+    drop(agent);
+    run.0.stdin.take();
+    let code = run.exit_code()?;
+    chainload_abilities::known_bug("C112", "it has succeeded", || assert_ne!(code, 0, "it has succeeded"));
+    Ok(())
+}
+
 /// The agent is killed to draw out the moment before the immutable flag.
 #[test]
 fn a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once() -> Result<()> {

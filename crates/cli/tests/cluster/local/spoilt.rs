@@ -113,6 +113,48 @@ fn the_files_of_a_part_stay_immutable_while_its_copy_widens_and_is_trimmed() -> 
 }
 
 #[test]
+fn a_parts_folders_are_immutable_for_just_as_long_as_it_is_leased() -> Result<()> {
+    let Some(host) = with_the_flag()? else { return Ok(()) };
+    host.folder("store/a/sub", 0o755)?;
+    let model = host.publish_as("a", &[("0", 5), ("sub/1", 1_000_000), ("2", 1_000_000)])?;
+    let run = |only, script| host.command(&["run", &model, "--only", only, "--", "sh", "-c", script, "{}"]);
+    let mut agent = host.agent(&[])?;
+    let (server, keeps_the_copy) =
+        (Server::start(run("0,sub/*", CAREFREE))?, Server::start(run("0", CAREFREE))?);
+    let folder = server.dir.canonicalize()?;
+    for only in ["0,2", "*", "0,sub/*"] {
+        succeeds(run(only, "true"))?;
+        for edit in ["echo >$0/new", "echo >$0/sub/new", "mv $0/sub $0/old", "echo >>$0/0"] {
+            assert!(as_root(&host, edit, &server.dir).is_err(), "after {only}: {edit}");
+        }
+        drop(agent);
+        agent = host.agent(&[])?;
+    }
+    assert_eq!(server.finish()?, 0);
+    wait_until("the flag has gone", || !is_immutable(&folder))?;
+    assert!(is_immutable(&keeps_the_copy.dir));
+    assert_eq!(keeps_the_copy.finish()?, 0);
+    host.load(&host.publish("b", &[2_900_000])?)?;
+    wait_until("it is evicted", || !folder.exists())
+}
+
+/// Each change of the flag would move the file's change time.
+#[test]
+fn a_leased_file_keeps_its_flag_while_others_are_evicted_and_loaded() -> Result<()> {
+    use std::os::unix::fs::MetadataExt;
+    let Some(host) = with_the_flag()? else { return Ok(()) };
+    let (model, _agent) = (host.publish("a", &[1_200_000; 3])?, host.agent(&[])?);
+    let run = |only, script| host.command(&["run", &model, "--only", only, "--", "sh", "-c", script, "{}"]);
+    succeeds(run("1", "true"))?;
+    let server = Server::start(run("0", CAREFREE))?;
+    let changed = || server.dir.join("0").metadata().map(|it| (it.ctime(), it.ctime_nsec()));
+    let before = changed()?;
+    ["2", "1"].into_iter().try_for_each(|only| succeeds(run(only, "true")).map(drop))?;
+    assert!(is_immutable(&server.dir.join("0")) && changed()? == before);
+    Ok(())
+}
+
+#[test]
 fn the_flag_outlasts_the_agent_and_the_next_one_clears_it_or_evicts_through_it() -> Result<()> {
     let Some(host) = with_the_flag()? else { return Ok(()) };
     let (model, other) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);

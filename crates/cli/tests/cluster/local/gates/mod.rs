@@ -2,6 +2,7 @@
 
 mod deaths;
 mod heirs;
+mod old_kernels;
 mod outsiders;
 mod parts;
 mod programs;
