@@ -19,7 +19,8 @@ Anybody else waits at the gate's entrance until the version is whole, and then l
 - A *first* lookup of a name makes all others wait for it, the gate's own too. So the gate keeps the name open.
 - Any error but EINTR makes the kernel drop the name, with all that is mounted under it. So once the cover is on, the kernel is told to remember the name for good, and it outlives the gate.
 - The root's listing leaves the name out, or `du` and `rm -r` of a tier would wait.
-- A gate that ends with files missing removes the link beneath it, so the path leads nowhere rather than to some of the files.
+- A gate that ends with files missing points the link beneath it to itself, so the path gives ELOOP rather than some of the files.
+- A copy that became whole after its path had moved on was never covered. That had only cost speed, but now outsiders waited for ever, so the agent lets any whole, idle copy be covered.
 
 **What went with the search.** A `run` that was not root kept a dead gate's device until an agent had come, for the sake of outsiders, and so a killed reader kept its GPU.
 It now does so only while it has a descendant that it may not kill.

@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** A gate that had ended sent the call past itself, to the folder that was being filled.
 
-**Fix.** Such a process [waits at the entrance](../who-may-enter-a-gate.md), and gets EIO for the whole folder. The path then leads nowhere.
+**Fix.** Such a process [waits at the entrance](../who-may-enter-a-gate.md), and gets EIO for the whole folder. The path then gives ELOOP.
 
 **Test.** `outsiders::nor_once_the_load_has_been_given_up`.
 

@@ -18,6 +18,7 @@ pub(crate) async fn tend(ledger: &SharedLedger) {
             ledger.entries().flat_map(|it| it.1.replica.part_folders().map(move |folder| (it, folder)));
         let repairs = folders.filter_map(|((version, entry), folder)| {
             let is_in_use = || entry.is_claimed() || folder.leases().are_held();
+            folder.gate.bypass_if_at_rest(!entry.is_claimed());
             Some((folder.gate.review(is_in_use, version.is_pinned_to(&entry.replica))?, folder))
         });
         let gone = Tier::MEMORY.into_iter().filter_map(|tier| ledger.tiers.root(tier)).flat_map(left_behind);

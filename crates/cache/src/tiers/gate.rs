@@ -12,7 +12,7 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use chainload_gate::{Gate, Hold, MODEL, Place, Plan, PlannedFile, Subject, TendedGate};
 use chainload_model::Part;
-use chainload_paths::gate::GATES;
+use chainload_paths::gate::{GATES, device_of_folder};
 
 use super::{
     files::{kind, make_dirs, make_link, open_for_reading, remove_in_tier, set_mode, stat},
@@ -81,8 +81,12 @@ impl Subject for Shown {
         }
     }
 
-    fn remove_mount_point(&self) {
-        remove_mount_point(&self.dir);
+    fn close_mount_point(&self) {
+        let point = self.dir.root().join(GATES).join(place_of(&self.dir).name);
+        // A dead gate that is still there would hold the call up.
+        if device_of_folder(&point) == device_of_folder(&self.dir) {
+            _ = make_link(MODEL.as_ref(), &point.join(MODEL));
+        }
     }
 
     fn plan(&self) -> Plan {

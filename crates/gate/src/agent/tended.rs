@@ -32,6 +32,8 @@ pub struct TendedGate<S> {
     is_pinned: AtomicBool,
     /// Whether the last try to clear a dead gate away failed. That is logged once.
     is_stuck: AtomicBool,
+    /// It was whole and idle at the last look, and has not been opened since.
+    was_at_rest: AtomicBool,
 }
 
 /// The copy of a version, or of a part, that a gate shows.
@@ -47,8 +49,8 @@ pub trait Subject {
     /// Whether only a gate can show it.
     fn is_spread(&self) -> bool;
     fn make_mount_point(&self) -> io::Result<()>;
-    /// Once no gate is mounted there.
-    fn remove_mount_point(&self);
+    /// Once no gate is mounted there. Paths through the mount point then give ELOOP.
+    fn close_mount_point(&self);
     fn spoil_leases(&self, cause: &str);
 }
 
@@ -83,8 +85,8 @@ enum State {
 impl<S: Subject> TendedGate<S> {
     /// Touches no file.
     pub fn new(gate: Gate, place: Place, subject: S) -> Self {
-        let (changing, is_pinned, is_stuck) = Default::default();
-        Self { subject, gate, place, changing, state: Mutex::new(State::Shut), is_pinned, is_stuck }
+        let (changing, is_pinned, is_stuck, was_at_rest) = Default::default();
+        Self { subject, gate, place, changing, state: Mutex::new(State::Shut), is_pinned, is_stuck, was_at_rest }
     }
 
     pub fn is_spread(&self) -> bool {
@@ -112,6 +114,7 @@ impl<S: Subject> TendedGate<S> {
     /// Blocks. Makes the mount point, and has a gate on it if one can be had. Only the first is an error.
     pub fn open(&self) -> io::Result<()> {
         let _changing = self.changing.lock();
+        self.was_at_rest.store(false, Relaxed);
         let hold = match self.take_hold(false).transpose() {
             Some(hold) => hold,
             None => {
@@ -172,6 +175,16 @@ impl<S: Subject> TendedGate<S> {
         }
     }
 
+    /// For a copy that has become whole with no reader to be shown it, since outsiders wait for that. It takes two looks,
+    /// because a gate is opened just before a file is withdrawn.
+    pub fn bypass_if_at_rest(&self, is_idle: bool) {
+        let is_held = matches!(*self.state.lock(), State::Held(_));
+        let is_at_rest = is_held && is_idle && !self.subject.is_spread() && self.subject.is_whole();
+        if self.was_at_rest.swap(is_at_rest, Relaxed) && is_at_rest && !self.place.is_bypassed() {
+            self.allow_bypass();
+        }
+    }
+
     /// No claim may be made meanwhile. Ends a gate that nobody needs, and returns what
     /// [`Self::repair`] is to do.
     pub fn review(&self, is_in_use: impl FnOnce() -> bool, is_pinned: bool) -> Option<Repair> {
@@ -228,9 +241,9 @@ impl<S: Subject> TendedGate<S> {
                 let _changing = self.changing.lock();
                 if matches!(self.take_hold(true), Ok(None)) {
                     self.clear(unmounts);
-                    // Whoever still has the path must find nothing there, rather than some of the files.
+                    // Whoever still has the path must get an error, rather than some of the files.
                     if unmounts && !self.subject.is_whole() && matches!(*self.state.lock(), State::Shut) {
-                        self.subject.remove_mount_point();
+                        self.subject.close_mount_point();
                     }
                     if !unmounts {
                         let is_stuck = self.is_stuck.load(Relaxed);

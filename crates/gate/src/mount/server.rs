@@ -23,7 +23,7 @@ use fuser::{Config, Errno, Generation, InitFlags, RequestId, Session, SessionACL
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, poll},
-    fs::{AtFlags, unlinkat},
+    fs::{AtFlags, symlinkat, unlinkat},
 };
 
 use super::{
@@ -316,9 +316,10 @@ impl Server {
 
     fn end(&self) {
         let (_ending, copy) = (self.ending.lock(), &self.gate.copy);
-        // Whoever still has the path must find nothing there, rather than some of the files.
+        // Whoever still has the path must get ELOOP, rather than some of the files.
         if !copy.needs_no_gate() {
-            _ = unlinkat(&self.gate.beneath, MODEL, AtFlags::empty());
+            let beneath = &self.gate.beneath;
+            _ = unlinkat(beneath, MODEL, AtFlags::empty()).and_then(|()| symlinkat(MODEL, beneath, MODEL));
         }
         if copy.point.unmount().is_ok() {
             copy.remove_bell();

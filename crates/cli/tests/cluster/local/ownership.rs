@@ -95,6 +95,8 @@ fn a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart
     let model = host.publish("a", &[CHUNK, 5, 0])?;
     let agent = host.agent(&["--scrub-every", "0.1"])?;
     let (_reader, dir) = host.heedless_reader(&model)?;
+    // So that the gate which then shields the reader takes the test for a part of it.
+    let _proof = File::open(dir.canonicalize()?.with_file_name("lease"))?;
     while_paused(&agent, &dir, || as_root(&host, &format!("chown -R {STRANGER} {}/", dir.display())))?;
     let compare = || as_root(&host, &format!("diff -r {}/ store/a", dir.display()));
     wait_until("the scrub meets them", || host.log().contains("have changed"))?;

@@ -59,7 +59,8 @@ fn nor_once_the_load_has_been_given_up() -> Result<()> {
         shell.say("exit 3").and_then(|()| shell.end())?;
         assert_eq!(outsider.0.hear()?, "refused", "{kind}");
         end(&gate)?;
-        assert!(fs::read_dir(&path).is_err(), "{kind}: some of the files are there");
+        let error = fs::read(Path::new(&path).join("config.json")).err().and_then(|it| it.raw_os_error());
+        assert_eq!(error, Some(nix::libc::ELOOP), "{kind}");
         assert_eq!(rig.early()?.ask("find $M/ -type f | wc -l")?, "4");
     }
     Ok(())
