@@ -13,3 +13,5 @@ The outsider's search for weights found none, 16,323 and 16,219 times in the 20 
 **Test.** `outsiders::it_is_not_told_that_a_file_is_absent_though_all_our_processes_are_killed`.
 
 **Cost.** `run --early -- docker run` loses its early start.
+
+Two outside scripts asked that the outsider get in first. [A patch](C8f-outsider-after-run-has-gone.patch) lets it wait, and they still fail if it ever finds no weights.

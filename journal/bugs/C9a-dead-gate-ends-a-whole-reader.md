@@ -21,3 +21,6 @@ A real folder with links into the gate would lack its weights in a copy or a bin
 **Test.** `a_reader_that_works_in_its_whole_version_outlives_the_gate`, which is expected to fail.
 
 **Cost.** None.
+
+**Weighed since,** and not built: to keep readers' working folders out of the gate. Without `default_permissions` the kernel asks before a `chdir`, and ESTALE would send it on to the real folder once that is whole.
+But `cd {} && serve` would then never start early, and neither would a program that only calls `access` on the folder. That cost falls on plain use, and this bug takes a dead gate and gives no wrong answer.

@@ -274,14 +274,19 @@ async fn only_those_who_have_a_changed_range_file_or_link_are_told() {
         readers.push(PartReader::load(&cache, &model, request.clone()).await);
     }
     let replica = cache.ledger().entries().next().unwrap().1.replica.clone();
+    let lift = |path: &std::path::Path| {
+        _ = std::process::Command::new("chattr").args(["-f", "-i"]).arg(path).status()
+    };
     let write = |file| {
         let place = replica.model_dir.place(file);
+        lift(&place.shown());
         tiers::files::set_mode(&place, 0o644).unwrap();
         let opened = fs::File::options().write(true).open(&place);
         tiers::files::set_mode(&place, 0o444).unwrap();
         opened.unwrap().write_all_at(b"wrong", CHUNK as u64).unwrap();
     };
     let unlink = |link: PathBuf| {
+        [&*link, link.parent().unwrap()].into_iter().for_each(lift);
         tiers::files::set_mode(link.parent().unwrap(), 0o755).and_then(|()| fs::remove_file(link)).unwrap()
     };
     let accidents: [&dyn Fn(); 3] = [&|| write(0), &|| write(1), &|| unlink(readers[2].path(2))];

@@ -24,6 +24,7 @@ impl Replica {
             }
         };
         look();
+        self.model_dir.tracker.watcher.catch_up();
         self.tell_readers_of_a_write(file);
         let observed = self.model_dir.observe_afresh(file);
         look();

@@ -77,6 +77,19 @@ fn it_enters_a_spread_version_once_that_is_whole() -> Result<()> {
 }
 
 #[test]
+fn and_keeps_its_files_if_that_gate_dies() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    let mut container = Bystander::after(&format!("cd -P {}", shell.ask("echo $M")?))?;
+    kill(&rig.gate()?)?;
+    assert_eq!(shell.run.exit_code()?, 1);
+    let found = container.0.ask("echo *.bin")?;
+    chainload_abilities::known_bug("C113", "no weights", || assert_eq!(found, "late.bin", "no weights"));
+    Ok(())
+}
+
+#[test]
 fn it_goes_on_waiting_when_the_gates_server_is_replaced_and_a_fatal_signal_ends_it() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let mut shell = rig.early()?;

@@ -179,6 +179,21 @@ fn no_call_fails_in_a_container_whose_gate_and_guard_are_both_killed() -> Result
 }
 
 #[test]
+fn no_call_fails_in_a_container_whose_gate_guard_and_plugin_are_all_killed() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    let (mut job, gate, went_on) =
+        (node.container("private")?, node.rig.gate()?, node.rig.host.path("went-on"));
+    let waiter = job.begin(&format!("sh -c 'true <$M/late.bin; : >{}' 2>&-", went_on.display()))?;
+    (node.plugin, node.rig.agent) = (None, None);
+    kill(&node.guards())?;
+    wait_until("the guard has ended", || node.guards().is_empty())?;
+    kill(&gate).and_then(|()| await_outcome(waiter, &went_on))?;
+    chainload_abilities::known_bug("V100", "it went on", || assert!(!went_on.exists(), "it went on"));
+    Ok(())
+}
+
+#[test]
 fn no_process_of_a_container_that_keeps_forking_outlives_another_to_answer_for_it() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
     node.publish(&node.rig.model)?;
