@@ -37,7 +37,7 @@ use self::{
     on_change::OnChange,
     readiness::Readiness,
     supervisor::inherited::hand_down,
-    words::{Labelled, is_json_that_would_break, substitute},
+    words::{Labelled, as_a_directory, is_json_that_would_break, substitute},
 };
 use super::note_choice;
 use crate::{output, progress::Meter, signals, units};
@@ -204,8 +204,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
     let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
     let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
+    command
+        .args(&words[1..])
+        .envs(held().map(|(version, lease)| (version.variable(), as_a_directory(lease.path()))));
     command.envs(caches.variable());
+    // They chose among the hub's files, and would trim a checkpoint that the command publishes.
+    if versions.iter().any(|it| first_use::hub_name(&it.model).is_some()) {
+        command.env_remove("CHAINLOAD_INCLUDE").env_remove("CHAINLOAD_EXCLUDE");
+    }
     load_by_name(&mut command, &versions, &commits, &leases, node.links());
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(|| Release::listen(&leases[0])).transpose()?;

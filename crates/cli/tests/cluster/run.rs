@@ -28,10 +28,20 @@ fn the_directory_streams_and_exit_code_pass_through() -> Result<()> {
     let output = child.wait_with_output()?;
     let stdout = String::from_utf8(output.stdout)?;
     let dir = stdout.lines().next().unwrap();
-    assert_eq!(stdout, format!("{dir}\n--model={dir}/x,{{}}\ntyped\n"));
+    assert_eq!(stdout, format!("{dir}\n--model={}/x,{{}}\ntyped\n", dir.trim_end_matches("/.")));
     assert!(output.stderr.ends_with(b"complaint\n"));
     assert_eq!(output.status.code(), Some(42));
     model.check(dir.as_ref())
+}
+
+#[test]
+fn tools_that_follow_no_link_see_the_files() -> Result<()> {
+    let ((cluster, model), copies) = (one_node()?, tempfile::tempdir()?);
+    let script = r#"cd $1; cp -r $0 a; cp -r $CHAINLOAD_MODEL_DIR b; chmod -R u+w .
+        [ $(tar c $0 2>&- | wc -c) -gt 400000 ] && find $0 -type f | grep -q ."#;
+    let mut run = command(&cluster, 0, &["run", &model.reference, "--", "sh", "-ec", script, "{}"]);
+    assert!(run.arg(copies.path()).status()?.success());
+    ["a", "b"].iter().try_for_each(|it| model.check(&copies.path().join(it)))
 }
 
 #[test]

@@ -22,7 +22,10 @@ use anyhow::{Context, ensure};
 use chainload_client::{AnyRef, Client, Lease, LoadOptions, ModelRef, Tier};
 use nix::sys::signal::SigSet;
 
-use super::{held::Leases, words::substitute};
+use super::{
+    held::Leases,
+    words::{as_a_directory, substitute},
+};
 use crate::output;
 
 pub const SHELL: &str = "/bin/sh";
@@ -126,7 +129,7 @@ impl OnChange {
         let mut shell = Command::new(SHELL);
         shell.args(["-c", REPORTING]).arg(substitute(&self.command, &[("", path)]));
         shell.stdin(Stdio::piped()).process_group(0);
-        shell.env("CHAINLOAD_MODEL_DIR", path).env("CHAINLOAD_MODEL", model.to_string());
+        shell.env("CHAINLOAD_MODEL_DIR", as_a_directory(path)).env("CHAINLOAD_MODEL", model.to_string());
         // SAFETY: the closure makes one system call.
         unsafe { shell.pre_exec(|| SigSet::empty().thread_set_mask().map_err(io::Error::from)) };
         let (mut shell, mut status) = (shell.stdout(Stdio::piped()).spawn()?, String::new());
