@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+from contextlib import suppress
 from pathlib import Path
 
 import numpy
@@ -73,3 +75,33 @@ def test_every_warning_of_the_command_is_logged_as_one(step, caplog):
     (step / "model.safetensors").write_bytes(b"no header" * 1000)
     chainload.publish(step, name="m", upload=True)
     assert any(it.levelname == "WARNING" and "model.safetensors" in it.message for it in caplog.records)
+
+
+def reap_all(*_):
+    with suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+
+
+@pytest.mark.parametrize("handler", [signal.SIG_IGN, reap_all])
+def test_a_failure_raises_whatever_the_trainer_does_with_sigchld(step, handler):
+    usual = signal.signal(signal.SIGCHLD, handler)
+    try:
+        chainload.tag(chainload.publish(step, name="m", upload=True), "prod")
+        with pytest.raises(chainload.UnknownVersion):
+            chainload.tag(f"m@{'0' * 64}", "prod")
+        with pytest.raises(chainload.BadRequest):
+            chainload.publish(step, name="m", chunk_size="much")
+    finally:
+        signal.signal(signal.SIGCHLD, usual)
+
+
+def test_no_variable_makes_a_call_do_less_than_its_arguments_say(cluster, step, monkeypatch):
+    agent, whole = cluster.add_agent(), chainload.publish(step, name="m", upload=True)
+    for name, value in {"EXCLUDE": "opt*", "ONLY": "weights.*", "DETACH": "1", "BACK": "1"}.items():
+        monkeypatch.setenv(f"CHAINLOAD_{name}", value)
+    assert chainload.publish(step, name="m", upload=True) == whole
+    chainload.tag(whole, "prod")
+    chainload.prefetch(whole, socket=agent.socket)
+    listed = json.loads(agent.command("ls", "--json").stdout)
+    assert [(it["model"], it["ready"], it.get("part_bytes")) for it in listed] == [(whole, True, None)]

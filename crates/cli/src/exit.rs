@@ -1,7 +1,10 @@
 //! Exit codes. They follow sysexits.h, `timeout` and the shell, so that they rarely clash with those
 //! of the command that `run` starts.
 
-use std::{ffi::OsString, io};
+use std::{
+    ffi::OsString,
+    io::{self, Write},
+};
 
 use chainload_client::{Error, RefusalKind};
 use chainload_model::BadReference;
@@ -49,6 +52,14 @@ pub enum Failure {
     CannotStart = 126,
     /// The command given to `run` was not found.
     NoSuchCommand = 127,
+}
+
+/// For the Python package, whose process may be unable to learn a child's exit code. Returns the code.
+pub fn print_if_asked(code: u8) -> u8 {
+    if std::env::var_os("_CHAINLOAD_PRINTS_STATUS").is_some() {
+        _ = writeln!(io::stdout(), "\nstatus: {code}");
+    }
+    code
 }
 
 /// Says what went wrong, and returns the code to exit with.

@@ -41,19 +41,24 @@ fn main() -> ExitCode {
     {
         return ExitCode::SUCCESS;
     }
-    run().map_or_else(|error| exit::report(&error).into(), |()| ExitCode::SUCCESS)
+    exit::print_if_asked(run().map_or_else(|error| exit::report(&error), |()| 0)).into()
 }
 
 #[expect(unsafe_code, reason = "only here is it known that no thread has been started")]
 fn run() -> anyhow::Result<()> {
     let mut cli = config_file::apply(Cli::command())?;
-    let matches = cli.get_matches_mut();
+    let matches = cli.try_get_matches_from_mut(std::env::args_os()).unwrap_or_else(|error| {
+        exit::print_if_asked(error.exit_code() as u8);
+        error.exit()
+    });
     let Cli { command } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut cli).exit());
     // `run` makes no request, and its command gets the environment as it was.
     if !matches!(command, commands::Command::Run(_)) {
         // SAFETY: no thread has been started yet.
         unsafe { no_proxy::simplify_in_the_environment() };
+        // SAFETY: it installs no handler. If our caller ignores this, no child of ours could be waited for.
+        unsafe { nix::libc::signal(nix::libc::SIGCHLD, nix::libc::SIG_DFL) };
     }
     command.run()
 }

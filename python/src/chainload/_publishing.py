@@ -16,6 +16,13 @@ Place = str | os.PathLike[str]
 
 # The command's own, and those of its libraries.
 WARNING = re.compile(r"\s*(warning|error|WARN|ERROR)\b")
+# With this set, the command ends its output with `STATUS` and its exit code.
+STATUS_VARIABLE, STATUS = "_CHAINLOAD_PRINTS_STATUS", "\nstatus: "
+# A call's arguments alone say what it does. These may have been meant for the `run` that started us.
+REQUEST_VARIABLES = {
+    *(f"CHAINLOAD_{it}" for it in ["INCLUDE", "EXCLUDE", "ONLY", "BASE", "UPLOAD", "ALLOW_INCOMPLETE"]),
+    *(f"CHAINLOAD_{it}" for it in ["BACK", "CANCEL", "DETACH", "TIER", "DOMAINS", "NODES", "SELECT"]),
+}
 # By the command's exit code.
 ERRORS: dict[int, type[_errors.Error]] = {
     2: _errors.BadRequest,
@@ -95,18 +102,27 @@ def _run(verb: str, *words: Place, **flags: object) -> str:
             if it is not None and it is not False:
                 text = os.fspath(it) if isinstance(it, os.PathLike) else it
                 command.append(flag if it is True else f"{flag}={text}")
+    variables = {name: value for name, value in os.environ.items() if name not in REQUEST_VARIABLES}
     try:
         result = subprocess.run(
-            [*command, "--", *words], stdin=subprocess.DEVNULL, capture_output=True, errors="replace"
+            [*command, "--", *words],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            errors="replace",
+            env=variables | {STATUS_VARIABLE: "1"},
         )
     except FileNotFoundError:
         raise _errors.Error("the `chainload` command is not on the PATH; its wheel installs it") from None
-    if result.returncode:
-        said = result.stderr.strip() or f"`chainload {verb}` ended with {result.returncode}"
-        error = ERRORS.get(result.returncode, _errors.Error)(said)
+    # `returncode` is 0 for any exit if this process ignores SIGCHLD, or reaps its children itself.
+    printed, has_status, status = result.stdout.rpartition(STATUS)
+    code = int(status) if has_status else result.returncode or None
+    if code != 0:
+        ending = "gave no exit code; is it from an older release?" if code is None else f"ended with {code}"
+        said = result.stderr.strip() if code else ""
+        error = ERRORS.get(code or 1, _errors.Error)(said or f"`chainload {verb}` {ending}")
         if isinstance(error, _errors.TimedOut):
             error.last = Progress("loading", waiting_for="the fleet")
         raise error
     for line in result.stderr.splitlines():
         logging.getLogger("chainload").log(logging.WARNING if WARNING.match(line) else logging.INFO, line)
-    return result.stdout
+    return printed

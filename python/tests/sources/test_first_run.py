@@ -278,3 +278,11 @@ def test_a_job_reads_storage_once_and_leaves_nothing(hub: Hub, machine: Machine,
     assert [it.wait() for it in runs[:2] + runs[3:]] == [0] * 4 and runs[2].wait() is not None
     assert not machine.agents() and not any(it.exists() for it in homes)
     assert not any(machine.store.with_name("jobs").iterdir())
+
+
+def test_the_choice_of_the_hubs_files_does_not_reach_the_command(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", {"q4": b"small", "q8": b"large"})
+    script = 'echo $(ls {}) "[$CHAINLOAD_INCLUDE$CHAINLOAD_EXCLUDE]"'
+    assert (
+        machine.run(URL, "--", "sh", "-c", script, CHAINLOAD_INCLUDE="q*", CHAINLOAD_EXCLUDE="q8") == "q4 []"
+    )

@@ -86,7 +86,16 @@ impl<S: Subject> TendedGate<S> {
     /// Touches no file.
     pub fn new(gate: Gate, place: Place, subject: S) -> Self {
         let (changing, is_pinned, is_stuck, was_at_rest) = Default::default();
-        Self { subject, gate, place, changing, state: Mutex::new(State::Shut), is_pinned, is_stuck, was_at_rest }
+        Self {
+            subject,
+            gate,
+            place,
+            changing,
+            state: Mutex::new(State::Shut),
+            is_pinned,
+            is_stuck,
+            was_at_rest,
+        }
     }
 
     pub fn is_spread(&self) -> bool {
