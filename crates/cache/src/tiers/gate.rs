@@ -84,7 +84,7 @@ impl Subject for Shown {
     fn close_mount_point(&self) {
         let point = self.dir.root().join(GATES).join(place_of(&self.dir).name);
         // A dead gate that is still there would hold the call up.
-        if device_of_folder(&point) == device_of_folder(&self.dir) {
+        if device_of_folder(&point).is_some_and(|it| Some(it) == device_of_folder(&self.dir)) {
             _ = make_link(MODEL.as_ref(), &point.join(MODEL));
         }
     }

@@ -359,8 +359,7 @@ fn a_rust_reader_is_ended_unless_it_checks_for_itself() -> Result<()> {
 
 #[test]
 fn a_reader_whose_path_is_replaced_fails_with_an_agent_or_without() -> Result<()> {
-    for (link, has_agent) in
-        [("${0%/.}", true), ("${0%/.}", false), ("${0%/*/.}/$(readlink ${0%/.})", false)]
+    for (link, has_agent) in [("${0%/.}", true), ("${0%/.}", false), ("${0%/*/.}/$(readlink ${0%/.})", false)]
     {
         let host = Host::new()?;
         let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
