@@ -4,7 +4,7 @@
 one bind that the whole host saw [killed 1,000 of 1,000 bystanders](bugs/C101-dead-gate-kills-bystanders.md). And the search did not do its job either.
 With `run`, the agent and the gate all dead, a container [found no weights 16,000 times](bugs/C8f-outsider-after-run-has-gone.md).
 
-**The rule.** A *reader* is a process that has a lease's file or the gate's FIFO open, or descends from one that has. A volume's containers are proven by their pod's cgroup.
+**The rule.** A *reader* is a process that has a lease's file or the gate's FIFO open, or descends from one that has, or did when it entered. A volume's containers are proven by their pod's cgroup.
 Only those are signalled, through a handle that was opened before they were judged. Where a reader works only tells whether it can be spared.
 Anybody else waits at the gate's entrance until the version is whole, and then lands in the real folder.
 
@@ -15,7 +15,7 @@ Anybody else waits at the gate's entrance until the version is whole, and then l
 | In `stat` of the model's folder, answered with ESTALE | Weighed. `mount --bind` makes no such call, so a container would still be given the gate. |
 | **In the lookup of the name `model`** | Built. Every path passes it, and the walk crosses the cover only afterwards. |
 
-- The kernel may not remember that name while files are late. So each of a reader's walks costs one more call to the gate, until the version is whole.
+- The kernel may not remember that name while files are late. So each of a reader's walks costs one more call to the gate, until the version is whole: a `stat` took 24 µs against 3.7 (medians of 3,000, three runs each, a debug build against 0.4.0's release, at a load of 60).
 - A *first* lookup of a name makes all others wait for it, the gate's own too. So the gate keeps the name open.
 - Any error but EINTR makes the kernel drop the name, with all that is mounted under it. So once the cover is on, the kernel is told to remember the name for good, and it outlives the gate.
 - The root's listing leaves the name out, or `du` and `rm -r` of a tier would wait.

@@ -7,8 +7,9 @@ Status: fixed
 
 **Cause.** A gate that had ended sent the call past itself, to the folder that was being filled.
 
-**Fix.** Such a process [waits at the entrance](../who-may-enter-a-gate.md), and gets EIO for the whole folder. The path then gives ELOOP.
+**Fix.** Such a process [waits at the entrance](../who-may-enter-a-gate.md), and is let in as the gate ends: it lists every file, and a late one gives EIO. The path then gives ELOOP.
+Our first fix failed the wait itself, which a glob took for an empty folder.
 
-**Test.** `outsiders::nor_once_the_load_has_been_given_up`.
+**Test.** `once_the_load_has_been_given_up_it_finds_the_weights_and_cannot_read_them`.
 
 **Cost.** The container's early start.

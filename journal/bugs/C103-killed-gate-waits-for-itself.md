@@ -2,6 +2,7 @@
 Status: fixed
 
 **Found by** reading, in a search for why `run_fails_if_the_whole_gate_is_killed…` once hung for 30 s [under load](../eight-failures-under-load.md). That it was this is likely, and not proven.
+A separate test of 0.4.0 met it too, in 1 of 35 kills within 12 ms of the last chunk.
 
 **How it showed.** With the gate's answer delayed by `strace`, its readers waited for ever after the kill, and so did the gate.
 

@@ -8,9 +8,9 @@ The outsider's search for weights found none, 16,323 and 16,219 times in the 20 
 
 **Cause.** Calls wait in a dead gate only while somebody [holds its device](../holding-the-device.md). An outsider inherits no copy, and every holder has gone, as has everybody who would kill it.
 
-**Fix.** An outsider [enters only once the version is whole](../who-may-enter-a-gate.md). If the gate dies first, it cannot enter at all. That also covers one that came in beside another user's Python or Rust reader.
+**Fix.** An outsider [enters only once the version is whole](../who-may-enter-a-gate.md). If the gate dies first, it cannot enter at all, though [a glob takes that for an empty folder](C114-waiting-outsider-in-a-killed-gate.md). That also covers one that came in beside another user's Python or Rust reader.
 
-**Test.** `outsiders::it_is_not_told_that_a_file_is_absent_though_all_our_processes_are_killed`.
+**Test.** `outsiders::it_never_enters_though_all_our_processes_are_killed`.
 
 **Cost.** `run --early -- docker run` loses its early start.
 

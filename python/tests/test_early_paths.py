@@ -271,6 +271,12 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
     assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
 
 
+def test_a_fork_that_has_closed_its_descriptors_still_enters_early(start):
+    daemonize = "os.fork() and os._exit(0); os.closerange(3, 1024); signal.alarm(30); time.sleep(0.5)"
+    reader = start(f"import signal, time; {daemonize}\nprint(sorted(os.listdir(model.path)))")
+    assert reader.stdout.readline() == "['config.json', 'tokenizer', 'unet']\n"
+
+
 OUTSIDERS = {
     "a shell": ["sh", "-c", 'cd "$0" && echo entered || echo refused'],
     "a container": [

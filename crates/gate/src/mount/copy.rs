@@ -21,6 +21,7 @@ use rustix::{
     mount::{MountFlags, UnmountFlags, mount, unmount},
 };
 
+use super::proof::ENTERED;
 use crate::{
     MODEL, Place, Plan, PlannedFile,
     order::{ALIVE, BELL, KEPT},
@@ -128,6 +129,7 @@ impl TierCopy {
     }
 
     pub fn remove_bell(&self) {
+        _ = std::fs::remove_dir_all(path_of(&self.home).join(ENTERED));
         [KEPT, BELL].into_iter().for_each(|name| _ = unlinkat(&self.home, name, AtFlags::empty()));
     }
 }

@@ -9,7 +9,7 @@ use std::{
     collections::HashSet,
     fs, io,
     path::Path,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
 
 use chainload_paths::gate::BYPASSED;
@@ -18,34 +18,45 @@ use parking_lot::Mutex;
 use super::{
     copy::{TierCopy, path_of},
     notes::Note,
-    proof::Readers,
+    proof::{Readers, has_a_lease_mapped, note_entry},
     server::Server,
 };
 use crate::MODEL;
+
+/// Each takes an inode of the tier. Later readers are proven only by their descriptors and ancestors.
+const MOST_ENTRIES: usize = 4096;
 
 pub(super) struct Entrance {
     is_open: AtomicBool,
     /// The threads that have been let in since the last look at the tier.
     admitted: Mutex<HashSet<u32>>,
+    entries: AtomicUsize,
 }
 
 impl Entrance {
     pub fn new(copy: &TierCopy) -> Self {
         let is_open = copy.has_declared(BYPASSED) || copy.is_whole_and_spread();
-        Self { is_open: is_open.into(), admitted: Mutex::default() }
+        Self { is_open: is_open.into(), admitted: Mutex::default(), entries: 0.into() }
     }
 
     pub fn is_open(&self) -> bool {
         self.is_open.load(SeqCst)
     }
 
-    pub fn admits(&self, copy: &TierCopy, thread: u32) -> bool {
+    /// Unless it `may_wait`, it looks only for the proofs that are quick to find.
+    pub fn admits(&self, copy: &TierCopy, thread: u32, may_wait: bool) -> bool {
         if self.is_open() || self.admitted.lock().contains(&thread) {
             return true;
         }
-        let is_a_reader =
-            Readers::of(path_of(&copy.home)).include(&Path::new("/proc").join(thread.to_string()));
-        self.admitted.lock().extend(is_a_reader.then_some(thread));
+        let (home, folder) = (path_of(&copy.home), Path::new("/proc").join(thread.to_string()));
+        let is_a_reader = Readers::of(home.clone()).include(&folder)
+            || may_wait && has_a_lease_mapped(&folder, &copy.plan.place.name);
+        if is_a_reader {
+            self.admitted.lock().insert(thread);
+            if self.entries.load(SeqCst) < MOST_ENTRIES && note_entry(&home, &folder).is_some() {
+                self.entries.fetch_add(1, SeqCst);
+            }
+        }
         is_a_reader
     }
 

@@ -1,28 +1,31 @@
 //! Who is proven to be a gate's reader. Only those may enter it while files are late, and only those are ended with it.
 //!
-//! The proof is a descriptor, which the process or one of its ancestors has. What a process can see proves nothing.
+//! The proof is a descriptor, which the process or one of its ancestors has, or had when it [entered](note_entry).
+//! What a process can see proves nothing.
 
 use std::{
     cell::RefCell,
     collections::HashMap,
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
-use chainload_paths::ending::lineage;
+use chainload_paths::ending::{Member, lineage};
 use nix::unistd::setfsuid;
 
 use crate::ALIVE;
 
 /// Begins the name of a lease's file.
 const LEASE: &str = "lease";
+/// A folder in the copy's, with an empty file for each process that has entered as a reader.
+pub(super) const ENTERED: &str = "gate-readers";
 
 /// The processes that have a proof, with all that they have started.
 pub(super) struct Readers {
     /// The folder of the gate's copy.
     home: PathBuf,
-    has_proof: fn(&Self, &Path) -> bool,
+    has_proof: fn(&Self, &Member) -> bool,
     /// Most processes share their ancestors.
     known: RefCell<HashMap<(u32, u64), bool>>,
 }
@@ -30,13 +33,16 @@ pub(super) struct Readers {
 impl Readers {
     /// By a lease on the copy, or by the gate's sign of life, which the watchers of leases have open.
     pub fn of(home: PathBuf) -> Self {
-        Self { home, has_proof: |all, it| all.files_in_home(it).next().is_some(), known: RefCell::default() }
+        let has_proof = |all: &Self, it: &Member| {
+            entry_of(&all.home, it).exists() || all.files_in_home(&it.folder).next().is_some()
+        };
+        Self { home, has_proof, known: RefCell::default() }
     }
 
     /// Just those that keep the gate's device. One of their threads has that, perhaps in an io_uring, and they have its
     /// [mark](chainload_paths::gate::mark), whose link in `/proc` has no permissions.
     pub fn with_the_device(home: PathBuf) -> Self {
-        let has_proof = |all: &Self, process: &Path| {
+        let has_proof = |all: &Self, Member { folder: process, .. }: &Member| {
             let mut threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
             all.files_in_home(process).any(|link| link.metadata().is_ok_and(|it| it.mode() & 0o777 == 0))
                 && threads.any(|it| has_a_device(&it.path()))
@@ -47,7 +53,7 @@ impl Readers {
     /// `process` is the folder in `/proc` of a process or a thread.
     pub fn include(&self, process: &Path) -> bool {
         lineage(process).any(|it| {
-            let look = || as_its_owner(&it.folder, |folder| (self.has_proof)(self, folder));
+            let look = || as_its_owner(&it.folder, |_| (self.has_proof)(self, &it));
             *self.known.borrow_mut().entry((it.pid, it.born)).or_insert_with(look)
         })
     }
@@ -61,6 +67,26 @@ impl Readers {
             (link.path().metadata().map(identify).ok()? == ours).then_some(link)
         })
     }
+}
+
+/// For a thread of a proven reader. Its process stays one even once its ancestors have been killed.
+pub(super) fn note_entry(home: &Path, thread: &Path) -> Option<()> {
+    let status = String::from_utf8_lossy(&fs::read(thread.join("status")).ok()?).into_owned();
+    let pid = status.lines().find_map(|it| it.strip_prefix("Tgid:"))?.trim();
+    let process = lineage(&Path::new("/proc").join(pid)).next()?;
+    _ = fs::DirBuilder::new().mode(0o711).create(home.join(ENTERED));
+    fs::File::create_new(entry_of(home, &process)).ok().map(drop)
+}
+
+fn entry_of(home: &Path, process: &Member) -> PathBuf {
+    home.join(ENTERED).join(format!("{}-{}", process.pid, process.born))
+}
+
+/// Python's forks keep their lease so, though they close every descriptor. This may wait for the process, which may be
+/// waiting for the gate.
+pub(super) fn has_a_lease_mapped(thread: &Path, copy: &str) -> bool {
+    let (lease, maps) = (format!("/{copy}/{LEASE}"), |it: Member| fs::read(it.folder.join("maps")).ok());
+    lineage(thread).filter_map(maps).any(|it| String::from_utf8_lossy(&it).contains(&lease))
 }
 
 fn has_a_device(thread: &Path) -> bool {

@@ -134,7 +134,8 @@ impl Server {
     pub fn handle(&self, call: Call) {
         let file = if let Wish::Open(open) = &call.wish { Some(open.file as u32) } else { None };
         // A bind takes a walk, which this thread would have to answer.
-        if let Some(call) = if self.binds() && file.is_some() { Some(call) } else { self.answer(call) } {
+        if let Some(call) = if self.binds() && file.is_some() { Some(call) } else { self.answer(call, false) }
+        {
             self.waiting.add(call);
             self.ring(file.unwrap_or(0));
         }
@@ -197,7 +198,7 @@ impl Server {
             }
             self.update_binds(named.clone());
             self.review_entrance(!named.is_empty());
-            self.waiting.review(|call| self.answer(call));
+            self.waiting.review(|call| self.answer(call, true));
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
                 self.review_need();
             }
@@ -218,7 +219,7 @@ impl Server {
     }
 
     /// Gives the call back if it must go on waiting.
-    fn answer(&self, Call { id, thread, wish }: Call) -> Option<Call> {
+    fn answer(&self, Call { id, thread, wish }: Call, may_wait: bool) -> Option<Call> {
         let copy = &self.gate.copy;
         let wish = match wish {
             Wish::Open(open) if !self.binds() => Wish::Open(self.backings.answer(&self.gate, open)?),
@@ -227,7 +228,12 @@ impl Server {
                 self.binds.answer(thread, open);
                 return None;
             }
-            Wish::Enter(found, reply) if self.walker.is(thread) || self.entrance.admits(copy, thread) => {
+            // Once the gate has ended, an outsider too. To a glob, an error would mean that there are no files.
+            Wish::Enter(found, reply)
+                if self.walker.is(thread)
+                    || !copy.has_bell()
+                    || self.entrance.admits(copy, thread, may_wait) =>
+            {
                 let lifetime = if self.entrance.is_open() { FOR_EVER } else { Duration::ZERO };
                 reply.entry_with_ttls(&FOR_EVER, &lifetime, &found, Generation(0));
                 return None;
@@ -237,7 +243,7 @@ impl Server {
         let call = Call { id, thread, wish };
         match call.wish {
             // The gate has ended, so nobody leases or loads the copy.
-            _ if !copy.has_bell() => call.fail(Errno::EIO),
+            Wish::Open(_) if !copy.has_bell() => call.fail(Errno::EIO),
             // The gate is microseconds old. No other error leaves the name in its place.
             Wish::Enter(..) if !self.gate.notes.has(Note::NameIsKept) => call.fail(Errno::EINTR),
             _ => return Some(call),

@@ -198,3 +198,17 @@ fn another_users_readers_die_with_their_gate_though_there_is_no_agent() -> Resul
     assert!(!rig.host.path("open/absent").exists());
     Ok(())
 }
+
+/// As Python's `subprocess` starts one.
+#[test]
+fn the_agent_ends_a_worker_that_has_lost_its_ancestors_and_has_no_descriptor() -> Result<()> {
+    let Some(rig) = Rig::new(&[])?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let helpers = [shell.run.0.id(), shell.ask("echo $PPID")?.parse()?];
+    shell.say("bash -c 'exec 100<&- 101<&- 102<&-; cd $M; echo $$; exec sleep 300' &")?;
+    let worker = shell.hear()?.parse()?;
+    signal(helpers[0], Signal::STOP)?;
+    helpers.into_iter().rev().try_for_each(|pid| signal(pid, Signal::KILL))?;
+    are_gone(&helpers).and_then(|()| kill(&gate))?;
+    are_gone(&[worker]).inspect_err(|_| _ = signal(worker, Signal::KILL))
+}

@@ -32,8 +32,16 @@ fn it_waits_for_the_whole_version_and_then_outlives_the_gate() -> Result<()> {
     Ok(())
 }
 
+/// It prints the names of the weights that it finds, and then `unreadable` if they do not open.
+fn globber(path: &str) -> Result<Bystander> {
+    let mut outsider = Bystander::after("true")?;
+    let script = "set -- $0/*.bin; echo ${1##*/}; cat $1 2>&1 | grep -q No.such || echo unreadable";
+    outsider.0.begin(&format!("sh -c '{script}' {path}"))?;
+    Ok(outsider)
+}
+
 #[test]
-fn it_is_not_told_that_a_file_is_absent_though_all_our_processes_are_killed() -> Result<()> {
+fn it_never_enters_though_all_our_processes_are_killed() -> Result<()> {
     for kind in KINDS {
         let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
         let (mut shell, gate) = (rig.early()?, rig.gate()?);
@@ -50,14 +58,25 @@ fn it_is_not_told_that_a_file_is_absent_though_all_our_processes_are_killed() ->
 }
 
 #[test]
-fn nor_once_the_load_has_been_given_up() -> Result<()> {
+fn its_glob_finds_the_weights_though_the_gate_is_killed_while_it_waits() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let mut shell = rig.early()?;
+    let mut outsider = globber(&shell.ask("echo $M")?)?;
+    kill(&rig.gate()?)?;
+    let found = outsider.0.hear()?;
+    chainload_abilities::known_bug("C114", "no weights", || assert_eq!(found, "late.bin", "no weights"));
+    Ok(())
+}
+
+#[test]
+fn once_the_load_has_been_given_up_it_finds_the_weights_and_cannot_read_them() -> Result<()> {
     for kind in KINDS {
         let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
         let (mut shell, gate) = (rig.early()?, rig.gate()?);
         let path = shell.ask("echo $M")?;
-        let mut outsider = outsider(&rig, &path)?;
+        let mut outsider = globber(&path)?;
         shell.say("exit 3").and_then(|()| shell.end())?;
-        assert_eq!(outsider.0.hear()?, "refused", "{kind}");
+        assert_eq!([outsider.0.hear()?, outsider.0.hear()?], ["late.bin", "unreadable"], "{kind}");
         end(&gate)?;
         let error = fs::read(Path::new(&path).join("config.json")).err().and_then(|it| it.raw_os_error());
         assert_eq!(error, Some(nix::libc::ELOOP), "{kind}");
