@@ -86,6 +86,14 @@ def test_a_run_gets_the_size_that_it_asks_for_and_harms_no_reader(hub: Hub, mach
     assert machine.start(URL, "--", "true", CHAINLOAD_RAM_SIZE="20MB").wait() == 73
 
 
+def test_a_crowd_with_many_sizes_settles_on_an_agent(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", files := checkpoint())
+    for least in range(10, 100, 12):
+        sizes = [f"{least + it}MB" for it in range(12)]
+        runs = [machine.start(URL, "--timeout=19", "--", *FINGERPRINT, CHAINLOAD_RAM_SIZE=it) for it in sizes]
+        assert {*map(output_of, runs)} == {fingerprint(files)}
+
+
 def test_a_later_run_says_how_long_the_agent_stays(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
     first = machine.start(URL, "--keep-warm=0", "--", *SERVE)

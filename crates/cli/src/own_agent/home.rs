@@ -105,15 +105,14 @@ impl Home {
     }
 
     /// Returns its seat, unless it outlasts our patience.
-    pub fn stop_agent(&self) -> Option<File> {
-        let (began, mut has_heard) = (Instant::now(), false);
+    fn stop_agent(&self) -> Option<File> {
+        let began = Instant::now();
         let is_in_time = || (began.elapsed() < FOR_AN_END).then_some(()).ok_or(());
         loop {
             if let seat @ Some(_) = self.take_seat().ok()? {
                 return seat;
             }
-            // Once, since a second order would cut its handing over short.
-            has_heard = has_heard || Order::Stop.send(&self.orders(), is_in_time).ok()?.is_some();
+            Order::Stop.send(&self.orders(), is_in_time).ok()?;
             is_in_time().ok()?;
             thread::sleep(BETWEEN_LOOKS);
         }

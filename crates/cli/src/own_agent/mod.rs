@@ -116,25 +116,26 @@ impl OwnAgent {
         Some(&self.job.as_ref()?.links)
     }
 
-    /// Returns once an agent runs that suits us, and whether we have started it. `on_wait` may give up.
-    pub fn join(&mut self, mut on_wait: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<bool> {
+    /// Returns once an agent runs that suits us. `on_wait` may give up.
+    pub fn join(&mut self, mut on_wait: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
         let (order, mut may_end_it) = (Order::Join { keep_warm: self.keep_warm }, true);
         while !self.ensure_running()? {
             let agents = order.send(&self.home.orders(), &mut on_wait)?;
             match agents.map(|it| self.terms.judge(&it, env::var_os(RAM_SIZE).is_some())) {
                 Some(Verdict::Replace) => {
-                    let Some(seat) = self.home.stop_agent() else { continue };
-                    return self.start(seat).map(|()| true);
+                    // Another `run` may start the next one, which is then judged in turn.
+                    Order::Stop.send(&self.home.orders(), &mut on_wait)?;
+                    on_wait().map(|()| thread::sleep(BETWEEN_LOOKS))?;
                 }
                 Some(Verdict::ReplaceIfUnused) if std::mem::take(&mut may_end_it) => {
                     self.presence = None;
                     self.home.end_if_unused();
                 }
-                Some(_) => return Ok(false),
+                Some(_) => break,
                 None => on_wait().map(|()| thread::sleep(BETWEEN_LOOKS))?,
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Due whenever no agent answers. Returns whether it has started one, and fails if our last has given up.

@@ -11,7 +11,7 @@ use std::{
     },
     path::Path,
     process,
-    sync::{Arc, mpsc},
+    sync::{Arc, Once, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -102,6 +102,8 @@ impl Own {
     }
 }
 
+/// A second signal would cut its handing over short.
 fn stop() {
-    _ = kill_process(getpid(), Signal::TERM);
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| _ = kill_process(getpid(), Signal::TERM));
 }

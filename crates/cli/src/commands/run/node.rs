@@ -51,7 +51,8 @@ pub struct Node {
     store: Option<String>,
     is_own_store: bool,
     own_agent: Option<OwnAgent>,
-    has_tried_to_mend: bool,
+    has_refetched: bool,
+    has_rejoined: bool,
 }
 
 impl Node {
@@ -76,7 +77,8 @@ impl Node {
                 store,
                 is_own_store: false,
                 own_agent: None,
-                has_tried_to_mend: false,
+                has_refetched: false,
+                has_rejoined: false,
             });
         }
         let is_own_store = store.is_none();
@@ -84,7 +86,14 @@ impl Node {
         let mut agent = found.ok_or_else(|| timed_out("the store, or ~/.cache"))??;
         join(&mut agent, time_left, meter)?;
         let (client, store) = (Client::new(agent.socket()).checking_itself(), Some(agent.store.clone()));
-        Ok(Self { client, store, is_own_store, own_agent: Some(agent), has_tried_to_mend: false })
+        Ok(Self {
+            client,
+            store,
+            is_own_store,
+            own_agent: Some(agent),
+            has_refetched: false,
+            has_rejoined: false,
+        })
     }
 
     /// With the commit, for an `hf://` name.
@@ -152,12 +161,12 @@ impl Node {
             return Err(explain(error, label));
         };
         // A smaller one may have taken its place, or a logout have deleted its tier.
-        if join(agent, &time_left, &mut Meter::new(label))? && kind != Some(RefusalKind::BadSource) {
-            return Ok(());
+        if kind != Some(RefusalKind::BadSource) && !std::mem::replace(&mut self.has_rejoined, true) {
+            return join(agent, &time_left, &mut Meter::new(label));
         }
         match kind {
-            Some(RefusalKind::BadSource) if self.is_own_store && !self.has_tried_to_mend => {
-                self.has_tried_to_mend = true;
+            Some(RefusalKind::BadSource) if self.is_own_store && !self.has_refetched => {
+                self.has_refetched = true;
                 commits.into_iter().try_for_each(|(model, url)| first_use::refetch(&url, model, &agent.store, time_left()))
             }
             Some(RefusalKind::TooLarge) => Err(explain(error, label).context(
@@ -184,7 +193,7 @@ fn join(
     agent: &mut OwnAgent,
     time_left: impl Fn() -> Option<Duration>,
     meter: &mut Meter,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<()> {
     let awaited = format!("an agent at {}", agent.socket().display());
     agent.join(|| {
         meter.show(0, 0, &format!("waiting for {awaited}"));

@@ -96,8 +96,8 @@ pub fn supervise(
         }
         // What the command has left is watched until its weights are there, or else it is stopped now.
         // A launcher's server that follows a tag is waited for until its first swap, or for as long as we follow it.
-        // Its keeper ends with it, so a command of `--on-change` is not taken for that server.
-        let is_followed = held.release.is_some() || held.leases.may_change() && child.has_a_keeper();
+        // Its keeper ends with it, so neither a command of `--on-change` nor an own agent is taken for that server.
+        let is_followed = (held.release.is_some() || held.leases.may_change()) && child.has_a_keeper();
         let needs_us = is_arriving || is_followed && child.is_done();
         let has_left_others = child.has_ended() && needs_us && descendants.remain().unwrap_or(false);
         let is_leaving = child.has_ended() && !(has_left_others && child.is_done());
