@@ -28,8 +28,10 @@ A scheduler kills what a task leaves, so `run` must not exit first.
 | A private tmpfs | It needs user namespaces, and no other task could reach it. |
 | `{}` as links to `/proc/PID/fd` | Nothing could delete those. But no container below the command could follow them. |
 | **Go on, and load the version again at its path** | Chosen. Open and mapped files are untouched. |
+| Freeze the command before the first file goes | Nothing can delay the deletion, so that race would mostly be lost. |
 
-The price is a gap in which the directory is missing. A command that only probes for an optional file just then, and opens nothing else, is told that it is absent.
+The price is a gap in which the directory is missing. **Wrong guess:** that a command would fail by itself then. A `glob` takes the error for no files, and a tester's job succeeded on no weights.
+So a job goes on only if its weights had been opened, and does not succeed while they are away. One that lists them again in the gap is [still fooled](bugs/E161a-second-look-after-a-logout.md).
 The loss of one file must still be fatal, and a large tier takes many seconds to delete. So two files bracket the tier in the folder's order, and whoever empties the folder takes one of them first.
 
 ## Two conventions that we do not follow

@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** Where the command will ask its agent later, a thread of `run` keeps it, and starts another if it ends.
 
-**Test.** `python/tests/sources/test_own_agents.py`, `test_a_job_follows_its_tag_after_its_agent_was_killed`.
+**Test.** `python/tests/sources/test_own_agents.py`, `test_a_job_follows_its_tag_after_its_agent_was_killed` and `test_a_job_that_follows_a_tag_ends_though_its_agent_was_restarted`.
 
 **Cost.** With `--adapters`, an own agent keeps a released model in memory until it needs the room.

@@ -1,6 +1,7 @@
 """Code under `run hf://…` that loads the model by its name. ../hub_clients has the libraries that do so."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Any
 
 import pytest
 from checks import checkpoint, read_folder, size
-from conftest import BINARY, Cluster
+from conftest import BINARY, Cluster, require
 from hub import Hub
 from test_first_run import PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
 from test_first_run import machine as machine
@@ -19,6 +20,18 @@ WEIGHTS = "import os; print(os.path.realpath(hf_hub_download('org/llama', 'model
 
 def by_name(code: str) -> list[str]:
     return [sys.executable, "-uc", f"from huggingface_hub import *\n{code}"]
+
+
+def snapshot(machine: Machine, meanwhile: Any = lambda: None, **variables: str) -> dict[str, bytes]:
+    """What a command has in the folder that the client gives it."""
+    run = machine.start(
+        URL, "--", *by_name("print(snapshot_download('org/llama')); open(0).read()"), **variables
+    )
+    assert run.stdout and (folder := run.stdout.readline().strip())
+    meanwhile()
+    files = read_folder(Path(folder))
+    output_of(run)
+    return files
 
 
 def own_main() -> bytes:
@@ -122,6 +135,46 @@ print(shutil.move("{tuned}", hf_hub_download("org/llama", "model.safetensors")))
     assert [Path(it).is_relative_to(machine.cache) for it in paths] == [False, True, True, False]
 
 
+@pytest.mark.parametrize("is_on_another_disk", [False, True])
+def test_what_is_saved_beside_our_copy_is_in_the_users_cache_and_nothing_else_is_left(
+    hub: Hub, machine: Machine, cluster: Cluster, is_on_another_disk: bool
+) -> None:
+    hub.push("org/llama", files := checkpoint())
+    cache = {"HF_HUB_CACHE": str(cluster.dir if is_on_another_disk else machine.cache)}
+    code = """import os
+folder = snapshot_download("org/llama")
+os.remove(f"{folder}/config.json")
+for name in "config.json", "original/notes":
+    open(f"{folder}/{name}", "w").write("saved")"""
+    machine.run(URL, "--job=1", "--", *by_name(code), **cache)
+    saved = dict.fromkeys(["config.json", "original/notes"], b"saved")
+    assert snapshot(machine, **cache) == files | saved
+    (kept,) = machine.home.glob(".cache/chainload-by-name/*/*/*/snapshots/*")
+    assert read_folder(kept) == saved and len(os.listdir(kept.parents[4])) == 2
+    (theirs,) = Path(cache["HF_HUB_CACHE"]).glob("models--org--llama/snapshots/*")
+    assert read_folder(theirs) == saved
+    shutil.rmtree(theirs)
+    assert snapshot(machine, **cache) == files
+
+
+def test_a_command_keeps_its_folder_whatever_else_ends(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", files := checkpoint())
+    assert snapshot(machine, lambda: snapshot(machine, CHAINLOAD_JOB="1"), CHAINLOAD_JOB="1") == files
+    assert snapshot(machine, lambda: shutil.rmtree(machine.store.parent)) == files
+
+
+def test_old_arguments_a_sandbox_and_a_read_only_home_get_our_copy(hub: Hub, machine: Machine) -> None:
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    hub.push("org/llama", checkpoint())
+    assert machine.python(WEIGHTS.replace("')))", "', resume_download=True)))")).startswith("/dev/shm/")
+    sandbox = ["unshare", "--pid", "--fork", "--mount-proc"]
+    assert machine.run(URL, "--", *sandbox, *by_name(WEIGHTS)).startswith("/dev/shm/")
+    script = 'mount --bind -o ro ~/.cache/chainload-by-name{,} && exec "$@"'
+    launcher = ["unshare", "--mount", "bash", "-c", script, "-"]
+    found = machine.run(URL, "--", *by_name(WEIGHTS), launcher=launcher, TMPDIR=str(machine.home))
+    assert found.startswith("/dev/shm/")
+
+
 def test_what_the_user_has_changed_in_that_commit_is_not_hidden(hub: Hub, machine: Machine) -> None:
     commit = hub.push("org/llama", files := checkpoint())
     subprocess.run(by_name("snapshot_download('org/llama')"), check=True)
@@ -131,17 +184,18 @@ def test_what_the_user_has_changed_in_that_commit_is_not_hidden(hub: Hub, machin
     changes = {"config.json": files["config.json"].upper(), "model.safetensors": b"tuned", "adapter": b"mine"}
     for name, content in changes.items():
         (theirs / name).write_bytes(content)
-    assert read_folder(Path(machine.python("print(snapshot_download('org/llama'))"))) == files | changes
+    assert snapshot(machine) == files | changes
     assert machine.python(WEIGHTS) == str(theirs / "model.safetensors")
     (theirs / "adapter").unlink()
-    assert "adapter" not in os.listdir(machine.python("print(snapshot_download('org/llama'))"))
+    assert "adapter" not in snapshot(machine)
 
 
 def test_a_file_that_our_copy_lacks_goes_to_the_users_cache_by_itself(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", files := checkpoint() | {"[x].bin": b"x"})
-    words = by_name("print(snapshot_download('org/llama'))")
-    assert read_folder(Path(machine.run(URL, "--", *words, CHAINLOAD_INCLUDE="model.*"))) == files
+    assert snapshot(machine, CHAINLOAD_INCLUDE="model.*") == files
     assert sent(hub) <= size(files) + PROBE_BYTES
+    assert not (machine.cache / "models--org--llama/refs").exists(), "it would name a model with no weights"
+    machine.python("hf_hub_download('org/llama', 'config.json')")
     offline = by_name("print(hf_hub_download('org/llama', 'config.json', local_files_only=True))")
     theirs = Path(subprocess.check_output(offline, text=True)).parent
     assert read_folder(theirs) | {"model.safetensors": files["model.safetensors"]} == files

@@ -247,6 +247,13 @@ def test_a_fleet_gets_one_version_from_one_download(hub: Hub, machine: Machine, 
     assert len(lookups) == 2, "one to read it, and one to learn whether it needs a login"
 
 
+def test_a_first_run_leaves_a_commits_url_as_it_was(hub: Hub, machine: Machine, cluster: Cluster) -> None:
+    url = f"{URL}@{hub.push('org/llama', checkpoint())}"
+    cluster.index(url, "--upload", "--exclude=original")
+    words = ["--socket", cluster.add_agent().socket, "--store", cluster.store, "--", "ls", "{}/"]
+    assert [machine.run(it, *words) for it in (url, URL, url)] == ["config.json\nmodel.safetensors"] * 3
+
+
 def test_a_frozen_download_is_taken_over(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", files := checkpoint())
     asked, go = hold_downloads(hub)

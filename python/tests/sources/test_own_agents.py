@@ -1,15 +1,16 @@
 """The agent that `run` starts: which store it serves, whose settings it has, and how a job ends."""
 
+import contextlib
 import os
+import shutil
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
 import pytest
 from checks import checkpoint, read_folder, size
-from conftest import Cluster, require, wait_until
+from conftest import Cluster, known_bug, require, wait_until
 from hub import Hub
 from test_first_run import FINGERPRINT, URL, Machine, fingerprint, hold_downloads, home_of, output_of, sent
 from test_first_run import machine as machine
@@ -122,15 +123,6 @@ def test_a_job_whose_child_outlives_the_command_leaves_nothing(hub: Hub, machine
     assert not home_of(machine.run(URL, *words, launcher=container('"$@"; exit'))).exists()
 
 
-def test_a_job_leaves_no_links_but_what_was_saved_among_them(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", checkpoint())
-    code = (
-        "import huggingface_hub as hub; print(open(hub.snapshot_download('org/llama') + '/notes', 'w').name)"
-    )
-    saved = Path(machine.run(URL, "--job=1", "--", sys.executable, "-c", code))
-    assert os.listdir(saved.parent) == ["notes"]
-
-
 @pytest.mark.parametrize("is_for_all", [False, True])
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGINT])
 def test_a_job_that_is_cancelled_while_it_loads_leaves_nothing(
@@ -152,15 +144,70 @@ def test_a_job_that_is_cancelled_while_it_loads_leaves_nothing(
 def test_a_logout_ends_no_job_and_its_model_comes_back(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", files := checkpoint())
     run = machine.start(URL, "--job=1", "--", *SERVE, launcher=AS_A_USER)
-    folder = folder_of(run)
+    assert read_folder(Path(folder := folder_of(run))) == files
     for _ in range(2):
         log_out(home_of(folder))
         wait_until(
             lambda: run.poll() is not None or (home_of(folder) / "leased").exists() and os.path.exists(folder)
         )
         assert run.poll() is None and read_folder(Path(folder)) == files
+    wait_until(lambda: f"{run.pid}-" in str([*home_of(folder).glob("ram/*/*/lease-*")]))
+    time.sleep(1)
     output_of(run)
     assert not home_of(folder).exists()
+
+
+def look_after_a_logout(hub: Hub, machine: Machine, first: str, last: str) -> subprocess.Popen[str]:
+    """Its command lists the weights while they are away. The store is away too, until then."""
+    hub.push("org/llama", checkpoint())
+    script = f"{first}; echo {{}}; read -r _; ls {{}}/ | grep -c safetensors; {last}"
+    run = machine.start(URL, "--job=1", "--", "sh", "-c", script, launcher=AS_A_USER)
+    home, uploads = home_of(folder_of(run)), machine.store / "chainload-uploads"
+    uploads.rename(away := machine.home / "away")
+    log_out(home)
+    assert run.stdin
+    with contextlib.suppress(BrokenPipeError):
+        print(file=run.stdin, flush=True)
+    assert folder_of(run) in ("0", "")
+    if last != "true":
+        away.rename(uploads)
+    return run
+
+
+@pytest.mark.parametrize("first, last", [("true", "sleep 100"), ("cat {}/model.* >/dev/null", "true")])
+def test_a_job_that_a_logout_may_have_left_with_no_weights_fails(
+    hub: Hub, machine: Machine, first: str, last: str
+) -> None:
+    run = look_after_a_logout(hub, machine, first, last)
+    assert "RemoveIPC" in run.communicate()[1] and run.returncode == 65
+
+
+def test_a_job_that_looks_again_while_its_model_is_away_fails(hub: Hub, machine: Machine) -> None:
+    wait = "until [ -e {}/config.json ]; do sleep 0.1; done; sleep 3"
+    run = look_after_a_logout(hub, machine, "cat {}/model.* >/dev/null", wait)
+    with known_bug("E161a", "found no weights"):
+        assert run.wait() != 0, "it found no weights, and succeeded"
+
+
+def test_an_agent_whose_store_was_deleted_gives_up_its_memory(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    for _ in range(2):
+        machine.run(URL, "--", "true")
+        shutil.rmtree(machine.store.parent)
+    wait_until(lambda: len(machine.agents()) == 1)
+
+
+def test_a_job_that_follows_a_tag_ends_though_its_agent_was_restarted(
+    machine: Machine, cluster: Cluster
+) -> None:
+    cluster.command("tag", cluster.publish("m", {"weights": b"1"}), "prod", "--store", cluster.store)
+    words = ["--store", cluster.store, "--job=1", "--follow", "--", *SERVE, "vllm", "serve"]
+    run = machine.start("m:prod", *words)
+    home, killed = home_of(folder_of(run)), machine.agents()
+    machine.kill(killed)
+    wait_until(lambda: machine.agents() not in ([], killed))
+    output_of(run)
+    assert not home.exists()
 
 
 def test_a_job_that_loses_one_file_is_still_stopped(hub: Hub, machine: Machine) -> None:
@@ -228,7 +275,7 @@ def test_a_job_with_no_default_route_does_not_listen_on_a_containers_bridge(
 def test_a_hung_home_keeps_no_run(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", files := checkpoint())
     machine.run(URL, "--", "true")
-    (hook,) = machine.store.parent.glob("by-name/*/sitecustomize.py")
+    (hook,) = machine.home.glob(".cache/chainload-by-name/*/sitecustomize.py")
     hook.unlink()
     os.mkfifo(hook)
     assert machine.run(URL, "--", *FINGERPRINT, TMPDIR=str(machine.home)) == fingerprint(files)

@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 OLDEST_KNOWN, FIRST_UNKNOWN = (0, 26), (3, 0)
 # With any of these, a call wants something other than the path of a model's file in the cache.
 OTHER_WISHES = ("local_dir", "force_download", "force_filename", "dry_run")
+# A decorator of the client's still takes these.
+RETIRED = ("use_auth_token", "resume_download", "local_dir_use_symlinks", "proxies", "force_filename")
 COMMIT = re.compile("[0-9a-f]{40}")
 
 
@@ -34,9 +36,12 @@ class NotOurs(Exception):
 
 class Call:
     def __init__(self, original: Any, args: Any, kwargs: dict[str, Any]) -> None:
-        # A decorator of the client's takes old spellings of some arguments.
         signature = inspect.signature(original)
-        kwargs = {name: value for name, value in kwargs.items() if not is_unused(name, value, signature)}
+        token = {"token": kwargs["use_auth_token"]} if kwargs.get("use_auth_token") is not None else {}
+        kwargs = {
+            name: it for name, it in kwargs.items() if name in signature.parameters or name not in RETIRED
+        }
+        kwargs.update(token)
         self.given: dict[str, Any] = signature.bind(*args, **kwargs).arguments
         self.original, self.repo, get = original, self.given["repo_id"], self.given.get
         self.branch = str(get("revision") or "main")
@@ -91,15 +96,7 @@ class Call:
 
     def pass_on(self, copy: Copy, **changes: Any) -> Any:
         """For what we lack of that commit. The user's branch stays, since their cache lacks the rest."""
-        found = self.original(**{**self.given, "revision": copy.commit, **changes})
-        branch = copy.theirs(self.repo).parent.with_name("refs") / self.branch
-        # But if they have none, the download needs a name, or `hf cache prune` would delete it.
-        if self.branch != copy.commit and copy.theirs(self.repo).exists():
-            with suppress(OSError):
-                branch.parent.mkdir(parents=True, exist_ok=True)
-                with branch.open("x") as file:
-                    file.write(copy.commit)
-        return found
+        return self.original(**{**self.given, "revision": copy.commit, **changes})
 
 
 # Each decides, and returns what remains to be done. Errors in that are the caller's.
@@ -107,14 +104,25 @@ class Call:
 
 def hf_hub_download(call: Call) -> Callable[[], Any]:
     name = "/".join(filter(None, [call.given.get("subfolder"), call.given["filename"]]))
-    places = [call.copy().ours, call.copy().theirs(call.repo)] if call.pinned else []
+    places = [call.copy().ours, call.copy().theirs] if call.pinned else []
     is_settled = any((it / name).exists() for it in places)
     answer, copy = None if is_settled else call.ask_about_file(name), call.copy()
-    if copy.gives(call.repo, name):
-        return functools.partial(str, copy.file(call.repo, name))
+    if copy.gives(name):
+        return functools.partial(str, copy.file(name))
     if isinstance(answer, Exception):
         return functools.partial(throw, answer)
-    return lambda: call.pass_on(copy)
+
+    def download() -> Any:
+        found, branch = call.pass_on(copy), copy.theirs.parent.with_name("refs") / call.branch
+        # If the user has no such branch, the file needs a name, as it would have without us.
+        if call.branch != copy.commit:
+            with suppress(OSError):
+                branch.parent.mkdir(parents=True, exist_ok=True)
+                with branch.open("x") as file:
+                    file.write(copy.commit)
+        return found
+
+    return download
 
 
 def snapshot_download(call: Call) -> Callable[[], Any]:
@@ -122,20 +130,20 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     names = [] if answer is None else [it.rfilename for it in answer.siblings]
     wanted = client("utils").filter_repo_objects(names, **call.among("allow_patterns", "ignore_patterns"))
     lacking = [glob.escape(it) for it in wanted if not (copy.ours / it).exists()]
-    folder = copy.folder(call.repo)
+    folder = copy.folder()
 
     def add_the_rest() -> str:
         call.pass_on(copy, allow_patterns=lacking)
-        return copy.folder(call.repo)
+        return copy.folder()
 
     return add_the_rest if lacking else lambda: folder
 
 
 def try_to_load_from_cache(call: Call) -> Callable[[], Any]:
     name, copy = call.given["filename"], call.copy()
-    if copy.gives(call.repo, name):
-        return functools.partial(str, copy.file(call.repo, name))
-    return lambda: call.original(**{**call.given, "revision": copy.commit})
+    if copy.gives(name):
+        return functools.partial(str, copy.file(name))
+    return lambda: call.pass_on(copy)
 
 
 def resolve_revision(call: Call) -> Callable[[], Any]:
@@ -182,10 +190,6 @@ def client(name: str) -> Any:
     is_a_module = name in ("constants", "utils")
     hub = "huggingface_hub"
     return import_module(f"{hub}.{name}") if is_a_module else getattr(import_module(hub), name)
-
-
-def is_unused(name: str, value: Any, signature: inspect.Signature) -> bool:
-    return name not in signature.parameters and not value
 
 
 def real(path: Any) -> str:

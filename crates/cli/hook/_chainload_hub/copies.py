@@ -1,7 +1,7 @@
 """Our copy of a commit, in the shape that the hub's client gives: a folder of links, in `snapshots/COMMIT`.
 
 That folder lies outside the user's cache, which is only read here. Programs save files beside a model's,
-so the folder stays, and nothing in it is ever replaced or deleted but our own links.
+so nothing in it is replaced or deleted but our own links. `hub_links.rs` settles it when the command ends.
 """
 
 from __future__ import annotations
@@ -17,28 +17,35 @@ from urllib.parse import quote
 
 # crates/cli/src/commands/run/hub_hook.rs sets one for each copy.
 VARIABLES = "_CHAINLOAD_HUB_"
+# The numbers under which the command itself has its leases.
+HANDED_DOWN = range(100, 116)
 
 
 class Copy:
-    def __init__(self, orders: str, cache: str) -> None:
+    def __init__(self, orders: str, repo: str, cache: str) -> None:
         given = json.loads(orders)
-        self.repo: str = given["repo"]
+        # The hub ignores the case of a name, and the cache does not.
+        self.is_asked_for: bool = given["repo"].lower() == repo.lower()
         self.revision: str = given["revision"]
         self.commit: str = given["commit"]
         self.lease: list[int] = given["lease"]
-        self.ours, self.cache = Path(given["directory"]), Path(cache)
-        key = hashlib.sha256(os.fsencode(f"{self.ours}\0{cache}")).hexdigest()[:16]
-        home = Path(given["links"], key, folder_name(self.repo))
-        self.links, self.surprises = home / "snapshots" / self.commit, Path(home, "surprises", given["run"])
+        self.ours = Path(given["directory"])
+        self.theirs = Path(cache, folder_name(repo), "snapshots", self.commit)
+        key = hashlib.sha256(os.fsencode(f"{self.ours} {self.revision} {self.commit} {cache}")).hexdigest()[
+            :16
+        ]
+        self.links = Path(given["links"], key, folder_name(repo), "snapshots", self.commit)
+        self.surprises = self.links.parent.with_name("surprises")
 
     def is_leased(self) -> bool:
         """A job that the command has submitted has its variables too, but no ancestor with its lease."""
         (number, *identity), pid = self.lease, "self"
         while True:
-            with suppress(OSError):
-                found = os.stat(f"/proc/{pid}/fd/{number}")
-                if [found.st_dev, found.st_ino] == identity:
-                    return True
+            for descriptor in (number, *HANDED_DOWN):
+                with suppress(OSError):
+                    found = os.stat(f"/proc/{pid}/fd/{descriptor}")
+                    if [found.st_dev, found.st_ino] == identity:
+                        return True
             try:
                 pid = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1].decode()
             except OSError:
@@ -56,25 +63,26 @@ class Copy:
             note.parent.mkdir(parents=True, exist_ok=True)
             note.touch()
 
-    def theirs(self, repo: str) -> Path:
-        return self.cache / folder_name(repo) / "snapshots" / self.commit
-
-    def gives(self, repo: str, name: str) -> bool:
+    def gives(self, name: str) -> bool:
         """Not if the user has put something else in its place."""
         is_plain = not {"", ".", ".."} & set(name.split("/"))
-        return is_plain and (self.ours / name).is_file() and not is_altered(self.theirs(repo) / name)
+        return is_plain and (self.ours / name).is_file() and not is_altered(self.theirs / name)
 
-    def file(self, repo: str, name: str) -> str:
+    def file(self, name: str) -> str:
         link = self.links / name
-        if not link.exists() or target_of(link) == self.theirs(repo) / name:
-            self.folder(repo)
+        if not link.exists() or target_of(link) == self.theirs / name:
+            self.folder()
         return str(link)
 
-    def folder(self, repo: str) -> str:
+    def folder(self) -> str:
         """With all that the user's cache has of this commit."""
-        theirs = self.theirs(repo)
+        theirs = self.theirs
+        self.links.mkdir(parents=True, exist_ok=True)
+        for side, snapshot in ("ours", self.ours), ("theirs", theirs):
+            with suppress(FileExistsError):
+                self.surprises.with_name(side).symlink_to(snapshot)
         for name in {*files_in(self.ours), *files_in(theirs), *files_in(self.links)}:
-            link, wanted = self.links / name, (self.ours if self.gives(repo, name) else theirs) / name
+            link, wanted = self.links / name, (self.ours if self.gives(name) else theirs) / name
             if not os.path.lexists(link):
                 link.parent.mkdir(parents=True, exist_ok=True)
                 with suppress(FileExistsError):
@@ -90,9 +98,10 @@ class Copy:
 
 
 def copies_of(repo: str, cache: str) -> list[Copy]:
-    """The hub ignores the case of a name."""
-    copies = (parse(value, cache) for name, value in list(os.environ.items()) if name.startswith(VARIABLES))
-    return [it for it in copies if it.repo.lower() == repo.lower() and it.is_leased()]
+    copies = (
+        parse(value, repo, cache) for name, value in list(os.environ.items()) if name.startswith(VARIABLES)
+    )
+    return [it for it in copies if it.is_asked_for and it.is_leased()]
 
 
 parse = lru_cache(maxsize=None)(Copy)

@@ -157,7 +157,8 @@ fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)>
     };
     let naming = args.with_store(async |store| store.begin_naming(url, args.once).await)?;
     let commit = args.with_store(async |store| store.url_of_commit(url).await)?;
-    let (model, job) = match earlier(&commit)?.filter(|it| it.name == name) {
+    // Under any name, since a second choice of files would make the commit's URL ambiguous for those who use it.
+    let (model, job) = match earlier(&commit)? {
         Some(model) => (model, Job::of(0)),
         None => publish(args, &commit, name, false)?,
     };

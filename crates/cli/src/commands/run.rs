@@ -6,6 +6,7 @@ mod early;
 pub mod first_use;
 mod held;
 mod hub_hook;
+mod hub_links;
 mod messages;
 mod node;
 mod on_change;
@@ -32,6 +33,7 @@ use self::{
     compile_cache::CompileCaches,
     held::{Held, Leases, Release},
     hub_hook::Snapshot,
+    hub_links::Links,
     messages::{detail, explain},
     node::Node,
     on_change::OnChange,
@@ -212,7 +214,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if versions.iter().any(|it| first_use::hub_name(&it.model).is_some()) {
         command.env_remove("CHAINLOAD_INCLUDE").env_remove("CHAINLOAD_EXCLUDE");
     }
-    load_by_name(&mut command, &versions, &commits, &leases, node.links());
+    let links = load_by_name(&mut command, &versions, &commits, &leases);
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(|| Release::listen(&leases[0])).transpose()?;
     release.iter().try_for_each(|it| hand_down(&it.shelf))?;
@@ -239,7 +241,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let arriving = Vec::from_iter(
         models.iter().zip(&leases).take(awaited.len()).map(|(model, lease)| client.arriving(model, lease)),
     );
-    let minder = node.into_minder(args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
+    let minder = node.into_minder(&leases, args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
     let leases = Leases::new(leases)?;
     if args.release_when_ready || args.on_change.is_some() {
         hand_down(leases.shelf()?)?;
@@ -269,7 +271,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, release, minder },
+        Held { leases, release, minder, links },
         awaited,
         time_left(),
         beside,
@@ -282,8 +284,7 @@ fn load_by_name(
     versions: &[Labelled],
     commits: &[Option<String>],
     leases: &[Lease],
-    links: Option<&Path>,
-) {
+) -> Option<Links> {
     let warn = |cause: &dyn std::fmt::Display| {
         output::note(format_args!(
             "warning: code that loads the model by its name will download it again: {cause}"
@@ -299,11 +300,9 @@ fn load_by_name(
             (None, _) => {}
         }
     }
-    if !snapshots.is_empty()
-        && let Err(error) = hub_hook::apply(command, &snapshots, links)
-    {
-        warn(&format!("cannot write the hook for the hub's client: {error:#}"));
-    }
+    snapshots.first()?;
+    let links = hub_hook::apply(command, &snapshots);
+    links.inspect_err(|error| warn(&format!("cannot write the hook for the hub's client: {error:#}"))).ok()
 }
 
 /// What `--only` asks for. A tag could move between one server's load and the next, and leave a replica with a mix.

@@ -1,7 +1,7 @@
 //! An own agent's folder in shared memory, with its sockets, its log and its tier.
 //!
 //! Each `run` shares the lock of the folder itself until it has its leases. The agent holds the lock of a file in it, the
-//! seat. So whoever has both locks, and finds no lease, may delete the folder.
+//! seat. Whoever has the folder's lock alone, and finds no lease, may delete it.
 
 use std::{
     fs::{self, File, Permissions, TryLockError},
@@ -41,14 +41,24 @@ impl Home {
         }
     }
 
-    /// Those of this user's whose agents were killed.
-    pub fn delete_abandoned() {
+    fn all() -> impl Iterator<Item = Self> {
         let is_a_home =
             |path: &PathBuf| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
-        for home in entries(SHARED_MEMORY.as_ref()).into_iter().flatten().filter(is_a_home).map(Self) {
-            let Some(_lock) = home.take_if_unused() else { continue };
-            if let Ok(Some(_seat)) = home.take_seat() {
-                home.delete_unless_leased();
+        entries(SHARED_MEMORY.as_ref()).into_iter().flatten().filter(is_a_home).map(Self)
+    }
+
+    /// A new agent needs the memory of this user's others that no `run` will come to.
+    pub fn delete_abandoned() {
+        for home in Self::all() {
+            let Some(lock) = home.take_if_unused() else { continue };
+            match Order::Describe.send(&home.orders(), || Err(())) {
+                Ok(Some(terms)) if terms.is_stale => {
+                    drop(lock);
+                    home.end_if_unused();
+                }
+                // Its agent was killed, or is of a release that takes no orders. That ends when its folder goes.
+                Ok(None) => home.delete_unless_leased(),
+                _ => {}
             }
         }
     }
@@ -130,7 +140,7 @@ impl Home {
         has_a_lease(&self.ram(), 3)
     }
 
-    /// For whoever has both locks.
+    /// For whoever has the folder's lock.
     pub fn delete_unless_leased(&self) {
         if !self.is_leased() {
             unprotect(&self.0);

@@ -5,7 +5,7 @@ use std::{
     env,
     ffi::{CString, OsStr},
     fs,
-    os::unix::ffi::OsStrExt,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -13,7 +13,7 @@ use std::{
 
 use chainload_model::Digest;
 
-use super::home::{BETWEEN_LOOKS, Home, entries, is_held};
+use super::home::{BETWEEN_LOOKS, Home, is_held};
 use crate::{bounded::within, output, secret::SHARED_MEMORY, signals};
 
 /// The first word of a `run` that a signal has turned into its job's end.
@@ -30,14 +30,12 @@ pub struct Job {
     pub home: Home,
     /// The folder in which its agents find each other.
     pub registry: PathBuf,
-    /// Where the hub's client was given links to this job's memory.
-    pub links: PathBuf,
 }
 
 impl Job {
     /// From now on, and until `run` passes signals to its command, one that would end `run` ends this too.
     pub fn end_on_a_signal(&self) -> anyhow::Result<()> {
-        let words = [OsStr::new(ENDING), self.home.0.as_ref(), self.registry.as_ref(), self.links.as_ref()];
+        let words = [OsStr::new(ENDING), self.home.0.as_ref(), self.registry.as_ref()];
         let words = words.into_iter().map(|it| CString::new(it.as_bytes()));
         signals::start_over_when_asked_to_end(words.collect::<Result<_, _>>()?);
         Ok(())
@@ -45,7 +43,9 @@ impl Job {
 
     /// Tells the other nodes that this one needs the registry.
     pub fn mark(&self) -> PathBuf {
-        let node = format!("{:?} {:?}", rustix::system::uname().nodename(), self.home.0);
+        // Containers may have their host's name, and a `/dev/shm` each.
+        let memory = fs::metadata(SHARED_MEMORY).map(|it| it.dev()).ok();
+        let node = format!("{:?} {memory:?} {:?}", rustix::system::uname().nodename(), self.home.0);
         self.registry.join("nodes").join(Digest::of(node.as_bytes()).short())
     }
 
@@ -70,7 +70,6 @@ impl Job {
     fn leave_the_registry(&self) {
         if fs::remove_dir(self.mark()).and_then(|()| fs::remove_dir(self.registry.join("nodes"))).is_ok() {
             _ = fs::remove_dir_all(&self.registry);
-            remove_our_links(&self.links);
         }
     }
 }
@@ -78,25 +77,11 @@ impl Job {
 /// Never returns if this process is such an end.
 pub fn end_if_started_for_that() {
     let words = Vec::from_iter(env::args_os().skip(1).map(PathBuf::from));
-    if let Ok([first, home, registry, links]) = <[_; 4]>::try_from(words)
+    if let Ok([first, home, registry]) = <[_; 3]>::try_from(words)
         && first == Path::new(ENDING)
     {
-        Job { home: Home(home), registry, links }.end(&[]);
+        Job { home: Home(home), registry }.end(&[]);
         signals::end_as_asked();
-    }
-}
-
-/// Whatever a command has saved among them stays.
-fn remove_our_links(path: &Path) {
-    match fs::read_link(path) {
-        Ok(target) if target.starts_with(SHARED_MEMORY) && target.iter().any(|it| it == "chainload-ram") => {
-            _ = fs::remove_file(path);
-        }
-        Ok(_) => {}
-        Err(_) => {
-            entries(path).into_iter().flatten().for_each(|it| remove_our_links(&it));
-            _ = fs::remove_dir(path);
-        }
     }
 }
 

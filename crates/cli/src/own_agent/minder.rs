@@ -1,24 +1,27 @@
 //! Looks after an own agent while the command runs, since no service manager does.
 //!
 //! With `RemoveIPC=yes`, systemd deletes all that a user has in `/dev/shm` when their last login ends, even under a batch
-//! job. That changes no byte which the command has read or mapped, so it goes on, and its models are loaded again at the
-//! same paths. A version that loses files in any other way is still spoilt.
+//! job. That changes no byte which the command has read or mapped, so a job that has [opened its weights](Reading) goes
+//! on, and its models are loaded again at the same paths. A version that loses files in any other case is still spoilt.
 
 use std::{
     fs::File,
     io,
     sync::{Arc, Weak},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use chainload_client::{Client, Lease, LoadOptions};
+use chainload_client::{Client, Error, Lease, LoadOptions};
 use parking_lot::Mutex;
 
-use super::{OwnAgent, home::is_deleted};
+use super::{OwnAgent, home::is_deleted, reading::Reading};
 use crate::{output, signals};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const WIPED: &str = "/dev/shm was emptied, as a logout does under systemd's RemoveIPC=yes";
+/// Freeing a terabyte takes minutes.
+const FOR_A_WIPE: Duration = Duration::from_secs(300);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(5);
 
 pub struct Minder {
@@ -39,15 +42,17 @@ struct Copies {
     /// The seat, which is older than the tier, and a file that is newer. A folder is listed by age, so whoever empties the
     /// home deletes one of them before any file of a model, and the other after the last.
     witnesses: Vec<File>,
-    is_wiped: bool,
+    wiped_at: Option<Instant>,
+    reading: Option<Reading>,
     /// Each lease whose files have gone, with its successor once there is one.
     lost: Vec<(Weak<Lease>, Option<Arc<Lease>>)>,
 }
 
 impl Minder {
     /// Due once we have our leases.
-    pub fn new(mut agent: OwnAgent, is_needed: bool) -> io::Result<Self> {
-        let copies = Copies { witnesses: witnesses(&agent)?, ..Copies::default() };
+    pub fn new(mut agent: OwnAgent, leases: &[Lease], is_needed: bool) -> io::Result<Self> {
+        let reading = agent.job.as_ref().and_then(|_| Reading::watch(leases).ok());
+        let copies = Copies { witnesses: witnesses(&agent)?, reading, ..Copies::default() };
         agent.presence = agent.presence.take().filter(|_| is_needed);
         let shared =
             Arc::new(Shared { agent: Mutex::new(Some(agent)), is_needed, copies: Mutex::new(copies) });
@@ -68,6 +73,13 @@ impl Minder {
             self.has_a_thread.call_once(|| _ = signals::spawn_deaf(move || shared.mind()));
         }
         if is_news { judge(&standing()) } else { verdict }
+    }
+
+    /// A command that succeeds while a model is away may have done so for finding no files.
+    pub fn check_all_are_back(&self) -> Result<(), Error> {
+        let away =
+            self.shared.copies.lock().lost.iter().filter(|it| it.1.is_none()).find_map(|it| it.0.upgrade());
+        away.map_or(Ok(()), |it| Err(Error::Spoilt { path: it.path().into(), cause: WIPED.into() }))
     }
 
     /// For when `run` ends, and has let go of the leases that had these files.
@@ -91,11 +103,19 @@ impl Copies {
     }
 
     fn notice_a_wipe(&mut self, leases: &[Arc<Lease>]) -> bool {
-        let is_news = !self.is_wiped && self.witnesses.iter().any(is_deleted);
-        if is_news {
-            (self.is_wiped, self.lost) = (true, leases.iter().map(|it| (Arc::downgrade(it), None)).collect());
+        if self.wiped_at.is_some() || !self.witnesses.iter().any(is_deleted) {
+            return false;
         }
-        is_news
+        if !self.reading.as_mut().is_some_and(|reading| leases.iter().all(|it| reading.is_done_with(it))) {
+            self.witnesses.clear();
+            _ = leases
+                .first()
+                .map(|_| output::note(format_args!("{WIPED}; `loginctl enable-linger` prevents that")));
+            return false;
+        }
+        (self.wiped_at, self.lost) =
+            (Some(Instant::now()), leases.iter().map(|it| (Arc::downgrade(it), None)).collect());
+        true
     }
 }
 
@@ -112,13 +132,20 @@ impl Shared {
 
     fn look(&self) -> anyhow::Result<()> {
         let (is_wiped, wanted) = {
-            let copies = self.copies.lock();
+            let mut copies = self.copies.lock();
             // The old agent leaves once its seat has gone.
             let is_over = |it: &File| is_deleted(it) && it.try_lock_shared().is_ok();
-            if copies.is_wiped && !copies.witnesses.iter().all(is_over) {
+            if let Some(began) = copies.wiped_at.filter(|_| !copies.witnesses.iter().all(is_over)) {
+                if began.elapsed() > FOR_A_WIPE {
+                    // It was none, so the old leases are judged again.
+                    *copies = Copies::default();
+                }
                 return Ok(());
             }
-            (copies.is_wiped, copies.lost.iter().filter(|it| it.1.is_none()).find_map(|it| it.0.upgrade()))
+            (
+                copies.wiped_at.is_some(),
+                copies.lost.iter().filter(|it| it.1.is_none()).find_map(|it| it.0.upgrade()),
+            )
         };
         let mut guard = self.agent.lock();
         let Some(agent) = guard.as_mut() else { return Ok(()) };
@@ -134,12 +161,9 @@ impl Shared {
         agent.ensure_running()?;
         let client = Client::new(agent.socket()).checking_itself();
         if is_wiped && client.list().is_ok() {
-            let home = agent.home.0.display();
-            output::note(format_args!(
-                "{home} was emptied, as a logout does; its models are being loaded again"
-            ));
+            output::note(format_args!("{WIPED}; the models are being loaded again"));
             let (witnesses, mut copies) = (witnesses(agent)?, self.copies.lock());
-            (copies.witnesses, copies.is_wiped) = (witnesses, false);
+            (copies.witnesses, copies.wiped_at) = (witnesses, None);
         }
         let Some(old) = wanted.filter(|_| !is_wiped) else { return Ok(()) };
         drop(guard);

@@ -5,11 +5,12 @@
 #![expect(unsafe_code, reason = "the standard library cannot start a process in a session of its own")]
 
 mod address;
-mod home;
+pub mod home;
 pub mod job;
 pub mod minder;
 mod orders;
 pub mod process;
+mod reading;
 
 use std::{
     env,
@@ -69,25 +70,16 @@ impl OwnAgent {
             Some(folder) => absolute(folder)?.to_string_lossy().into(),
             None => make_own_store()?,
         };
-        let terms = Terms { store: identify(&store), ram_bytes: ram_bytes()?, settings: settings() };
+        let terms =
+            Terms { store: identify(&store), ram_bytes: ram_bytes()?, settings: settings(), is_stale: false };
         let job = job.map(|job| make_users_folder().map(|folder| (job, folder))).transpose()?;
         let meeting = job.as_ref().map(|(job, folder)| (job, folder, identify(&folder.to_string_lossy())));
-        // Only agents that read the same store, and speak the same orders, may be shared.
-        let key = (
-            &store,
-            &terms.store,
-            sources,
-            meeting,
-            env::var_os("CHAINLOAD_NODE"),
-            env!("CARGO_PKG_VERSION"),
-        );
+        // Only agents that read the same store may be shared.
+        let key = (&store, &terms.store, sources, meeting, env::var_os("CHAINLOAD_NODE"));
         let key = Digest::of(format!("{key:?}").as_bytes()).short();
         let (home, presence) = enter(&key)?;
-        let job = job.map(|(job, folder)| Job {
-            home: home.clone(),
-            registry: folder.join("jobs").join(job),
-            links: folder.join("by-name/jobs").join(job),
-        });
+        let job =
+            job.map(|(job, folder)| Job { home: home.clone(), registry: folder.join("jobs").join(job) });
         if let Some(job) = &job {
             job.end_on_a_signal()?;
             make_private(&job.mark())?;
@@ -109,11 +101,6 @@ impl OwnAgent {
 
     pub fn socket(&self) -> PathBuf {
         self.home.socket()
-    }
-
-    /// Where links to its memory belong, if they are to go with it.
-    pub fn links(&self) -> Option<&Path> {
-        Some(&self.job.as_ref()?.links)
     }
 
     /// Returns once an agent runs that suits us. `on_wait` may give up.
@@ -160,6 +147,7 @@ impl OwnAgent {
     }
 
     fn start(&mut self, seat: File) -> anyhow::Result<()> {
+        Home::delete_abandoned();
         let mut command = our_program();
         for (name, _) in env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"CHAINLOAD_")) {
             command.env_remove(name);
@@ -214,17 +202,18 @@ fn ram_bytes() -> anyhow::Result<u64> {
 }
 
 fn settings() -> Vec<(String, String)> {
+    let release = ("_CHAINLOAD_RELEASE".into(), env!("CARGO_PKG_VERSION").into());
     let names = SETTINGS.iter().map(|it| format!("CHAINLOAD_{it}"));
-    names.filter_map(|name| Some((name.clone(), env::var(name).ok()?))).collect()
+    names.filter_map(|name| Some((name.clone(), env::var(name).ok()?))).chain([release]).collect()
 }
 
-fn users_folder() -> anyhow::Result<PathBuf> {
+pub fn users_folder() -> anyhow::Result<PathBuf> {
     let chosen = chainload_store::path_in_variable("XDG_CACHE_HOME").filter(|it| it.is_absolute());
     let cache = chosen.or_else(|| Some(env::home_dir()?.join(".cache")));
     Ok(cache.context("there is no home folder for models; set XDG_CACHE_HOME")?.join("chainload"))
 }
 
-pub fn make_users_folder() -> anyhow::Result<PathBuf> {
+fn make_users_folder() -> anyhow::Result<PathBuf> {
     users_folder().and_then(|folder| make_private(&folder).map(|()| folder))
 }
 

@@ -21,6 +21,7 @@ const BETWEEN_WAITS: Duration = Duration::from_millis(250);
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     Join { keep_warm: Duration },
+    Describe,
     Stop,
 }
 
@@ -30,8 +31,10 @@ pub struct Terms {
     /// As [`identify`] gives it.
     pub store: String,
     pub ram_bytes: u64,
-    /// The rest of the user's variables for it.
+    /// The rest of the user's variables for it, and its release.
     pub settings: Vec<(String, String)>,
+    /// Its store is no longer the one that it was started for, so no `run` will come to it.
+    pub is_stale: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -106,7 +109,12 @@ pub fn say(mut line: &UnixStream, message: &impl Serialize) -> io::Result<()> {
 
 #[test]
 fn an_agent_in_use_is_replaced_only_for_another_store_or_more_room() {
-    let terms = |store: &str, ram_bytes| Terms { store: store.into(), ram_bytes, settings: Vec::new() };
+    let terms = |store: &str, ram_bytes| Terms {
+        store: store.into(),
+        ram_bytes,
+        settings: Vec::new(),
+        is_stale: false,
+    };
     for is_size_given in [false, true] {
         let judge = |agents| terms("a", 2).judge(&agents, is_size_given);
         assert_eq!([terms("b", 2), terms("b", 3), terms("a", 1)].map(judge), [const { Verdict::Replace }; 3]);

@@ -58,7 +58,6 @@ pub fn around(socket: &Path, agent: impl FnOnce() -> anyhow::Result<()>) -> anyh
         }
     })?;
     thread::Builder::new().spawn(move || {
-        Home::delete_abandoned();
         _ = hand_over.send(own.await_idleness(&seat));
         stop();
     })?;
@@ -70,15 +69,19 @@ pub fn around(socket: &Path, agent: impl FnOnce() -> anyhow::Result<()>) -> anyh
 
 impl Own {
     fn obey(&self, line: &UnixStream) -> io::Result<()> {
-        let Order::Join { keep_warm } = Order::receive(line)? else {
-            return say(line, &self.terms).map(|()| stop());
-        };
+        match Order::receive(line)? {
+            Order::Stop => return say(line, &self.terms).map(|()| stop()),
+            Order::Describe => {}
+            Order::Join { keep_warm } => {
+                let (_, earlier) = *self.warmth.lock();
+                // A `run` that still has its lease counts on its own time.
+                let keep_warm =
+                    if earlier > keep_warm && self.home.is_leased() { earlier } else { keep_warm };
+                *self.warmth.lock() = (Instant::now(), keep_warm);
+            }
+        }
         let store = identify(&env::var("CHAINLOAD_STORE").unwrap_or_default());
-        let (_, earlier) = *self.warmth.lock();
-        // A `run` that still has its lease counts on its own time.
-        let keep_warm = if earlier > keep_warm && self.home.is_leased() { earlier } else { keep_warm };
-        *self.warmth.lock() = (Instant::now(), keep_warm);
-        say(line, &Terms { store, ..self.terms.clone() })
+        say(line, &Terms { is_stale: store != self.terms.store, store, ..self.terms.clone() })
     }
 
     /// Returns the folder's lock.

@@ -19,7 +19,7 @@ use chainload_process::keeper_locks;
 use parking_lot::Mutex;
 use rustix::{fs::statfs, io::Errno};
 
-use super::supervisor::keeper::changes;
+use super::{hub_links::Links, supervisor::keeper::changes};
 use crate::own_agent::minder::Minder;
 
 /// So that a flood holds up no signal.
@@ -33,6 +33,7 @@ pub struct Held {
     pub release: Option<Release>,
     /// For an agent of our own.
     pub minder: Option<Minder>,
+    pub links: Option<Links>,
 }
 
 impl Held {
@@ -69,7 +70,8 @@ impl Held {
         }
         // First too, since the agent mends the path when it is asked.
         self.check()?;
-        self.judge(Lease::look_last).and_then(|()| self.check())
+        self.judge(Lease::look_last).and_then(|()| self.check())?;
+        self.minder.as_ref().map_or(Ok(()), Minder::check_all_are_back)
     }
 }
 
@@ -160,7 +162,7 @@ impl Leases {
 /// A thread that has them may never end.
 impl Drop for Held {
     fn drop(&mut self) {
-        let files = self.leases.all().iter().map(|it| it.file().into()).collect();
+        let files: Vec<_> = self.leases.all().iter().map(|it| it.file().into()).collect();
         self.leases.0.all.lock().clear();
         self.leases.0.weak.lock().clear();
         self.leases.0.shelf.lock().take();
@@ -168,8 +170,9 @@ impl Drop for Held {
         self.release = None;
         // After the leases, which would keep its agent.
         if let Some(minder) = self.minder.take() {
-            minder.end(files);
+            minder.end(files.clone());
         }
+        self.links.take().into_iter().for_each(|it| it.finish(&files));
     }
 }
 

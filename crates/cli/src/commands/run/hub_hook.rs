@@ -1,6 +1,6 @@
 //! Leads the hub's Python client to our copy of a commit, through the hook in `crates/cli/hook`.
 //!
-//! The command keeps the user's own Hugging Face cache, which we never write. Nothing is due when it ends.
+//! The command keeps the user's own Hugging Face cache, at its own path.
 
 use std::{
     env,
@@ -12,20 +12,20 @@ use std::{
     },
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
 };
 
 use chainload_client::Lease;
 use chainload_model::Digest;
 
-use crate::{bounded::within, own_agent::make_users_folder};
+use super::hub_links::{FOR_THE_HOME, Links};
+use crate::{bounded::within, own_agent::users_folder};
 
 macro_rules! with_text {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../hook/", $name)))),*] };
 }
 
-/// It may be on a mount that hangs.
-const FOR_THE_HOME: Duration = Duration::from_secs(2);
+/// Beside our downloads, which may be deleted under a running command.
+const FOLDER: &str = "chainload-by-name";
 /// Python begins with the last.
 const FILES: [(&str, &str); 4] = with_text![
     "_chainload_hub/copies.py",
@@ -41,14 +41,14 @@ pub struct Snapshot<'a> {
     pub lease: &'a Lease,
 }
 
-/// `links` is where the hook is to make its folders of links, if not beside itself.
-pub fn apply(command: &mut Command, snapshots: &[Snapshot], links: Option<&Path>) -> anyhow::Result<()> {
+pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<Links> {
     let elsewhere = || {
-        let name = format!("chainload-by-name-{}", rustix::process::geteuid().as_raw());
+        let name = format!("{FOLDER}-{}", rustix::process::geteuid().as_raw());
         install(chainload_paths::own_folder_in(&env::temp_dir(), &name)?)
     };
-    let at_home = within(Some(FOR_THE_HOME), || install(make_users_folder()?.join("by-name")));
+    let at_home = within(Some(FOR_THE_HOME), || install(users_folder()?.with_file_name(FOLDER)));
     let (folder, hook) = at_home.and_then(Result::ok).map_or_else(elsewhere, Ok)?;
+    let links = Links(folder.join(chainload_paths::unguessable()?));
     // To Python, an empty entry is the working directory.
     let given = env::var_os("PYTHONPATH").filter(|it| !it.is_empty());
     let others = given.iter().flat_map(env::split_paths).filter(|it| *it != hook);
@@ -62,20 +62,20 @@ pub fn apply(command: &mut Command, snapshots: &[Snapshot], links: Option<&Path>
             "commit": commit,
             "directory": serde_json::to_value(lease.path())?,
             "lease": (number, lock.st_dev, lock.st_ino),
-            "links": serde_json::to_value(links.unwrap_or(&folder))?,
-            "run": chainload_paths::unguessable()?,
+            "links": serde_json::to_value(&links.0)?,
         });
         // A `run` inside a command adds to the outer one's copies, or replaces the one of that name.
         let name = Digest::of(format!("{}@{revision}", repo.to_lowercase()).as_bytes()).short();
         command.env(format!("_CHAINLOAD_HUB_{name}"), orders.to_string());
     }
-    Ok(())
+    Ok(links)
 }
 
 /// Returns `folder` and the hook's own, which other releases do not share.
 fn install(folder: PathBuf) -> anyhow::Result<(PathBuf, PathBuf)> {
     let hook = folder.join(format!("hook-{}", Digest::of(FILES.map(|it| it.1).concat().as_bytes()).short()));
     FILES.iter().try_for_each(|(name, text)| write_if_different(&hook.join(name), text))?;
+    rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK)?;
     Ok((folder, hook))
 }
 
