@@ -36,8 +36,8 @@ pub struct Reporter {
 pub enum Detail {
     Loads,
     Versions,
-    /// Past loads, perhaps of only the model with this name.
-    History(Option<String>),
+    /// Past loads, perhaps of only the model with this name. With a period in seconds, all of that period.
+    History(Option<String>, Option<f64>),
     /// Which of these versions were asked for, each within so many seconds.
     Uses(Vec<(chainload_model::Digest, f64)>),
 }
@@ -64,6 +64,7 @@ impl Reporter {
             servers: self.servers.list(),
             links: crate::interfaces::status(&self.cards.0, &self.cards.1),
             retired: self.relay.retired(),
+            missing: Vec::new(),
             received: Sources {
                 tier: self.cache.manage().counters().restored_bytes,
                 domain: received(Supplier::Domain),
@@ -113,7 +114,7 @@ impl Reporter {
         match detail {
             Detail::Loads => self.status(),
             Detail::Versions => self.status_with_versions().await,
-            Detail::History(name) => past(self.loader.recorder.tell(name.as_deref())),
+            Detail::History(name, seconds) => past(self.loader.recorder.tell(name.as_deref(), *seconds)),
             Detail::Uses(versions) => past(self.loader.recorder.tell_uses(versions)),
         }
     }

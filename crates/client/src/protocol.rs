@@ -148,6 +148,9 @@ pub enum Request {
         /// Only those of the model with this name.
         #[serde(default)]
         name: Option<String>,
+        /// With all that were asked for within this time, however many.
+        #[serde(default)]
+        seconds: Option<f64>,
     },
     /// The same, but each node's history only says which of these versions were used.
     Uses {

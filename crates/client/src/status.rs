@@ -76,6 +76,9 @@ pub struct NodeStatus {
     /// The versions that it has lately heard to be retired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<Digest>,
+    /// Agents that it has lately known, and that the registry may have forgotten. A survey moves them to `stopped`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing: Vec<Member>,
     /// Since the agent started.
     pub received: Sources,
     /// What those from peers and storage took on the wire. It is less where they travelled coded.

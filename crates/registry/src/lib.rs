@@ -5,6 +5,7 @@
 //! registry is down the last one stands for ever, across restarts too.
 
 mod alone;
+mod departures;
 mod directory;
 mod driver;
 mod error;
@@ -104,9 +105,7 @@ impl Registry {
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| !matches!(backend, Backend::Alone));
-        // A directory answers at once, or not at all.
-        let peers_dir = state_dir.clone().filter(|_| !matches!(backend, Backend::Directory(_)));
-        let (reporter, view) = publisher::start(me.clone(), labels, peers_dir);
+        let (reporter, view) = publisher::start(me.clone(), labels, state_dir.clone());
         let driver: Arc<dyn Driver> = match backend {
             Backend::Etcd(config) => Arc::new(Etcd::new(config)?),
             Backend::Kubernetes(config) => Arc::new(Kubernetes::new(config, &me)?),
@@ -158,6 +157,11 @@ impl Registry {
         self.0.reporter.was_lately_forgotten() || self.0.keeper.was_lately_emptied()
     }
 
+    /// If the registry has lost data within ten minutes, those whom this agent has known in that time, and no longer sees.
+    pub fn missing_since_a_loss(&self) -> Vec<Peer> {
+        self.0.reporter.missing_since_a_loss()
+    }
+
     /// The whole fleet. This is for people; it grows with the fleet.
     pub async fn roster(&self) -> Result<Roster, RegistryError> {
         // A registry that was emptied has forgotten these.
@@ -169,11 +173,13 @@ impl Registry {
         let mut roster = self.0.driver.roster(&self.0.reporter).await?;
         roster.labels.insert(self.0.me.clone(), self.0.reporter.labels.clone());
         roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
-        // An agent may come back at another address.
+        // An agent may come back at another address, or in another domain.
+        let listed = || roster.registered.iter().chain([&self.0.me]);
         let name = |it: &Peer| (it.domain.clone(), it.node.clone());
-        let mut named = HashSet::<_>::from_iter(roster.registered.iter().chain([&self.0.me]).map(name));
-        roster.absent.extend(known);
-        roster.absent.retain(|it| named.insert(name(it)));
+        let mut named = HashSet::<_>::from_iter(listed().map(name));
+        let machines = HashSet::<_>::from_iter(listed().map(|it| (&it.node, it.addr.ip())));
+        roster.absent.extend(known.into_iter().chain(self.missing_since_a_loss()));
+        roster.absent.retain(|it| !machines.contains(&(&it.node, it.addr.ip())) && named.insert(name(it)));
         Ok(roster)
     }
 

@@ -10,12 +10,13 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, sleep_until},
 };
 
-use crate::{MAX_PEERS, Peer, View, memory};
+use crate::{MAX_PEERS, Peer, View, departures::Departures, driver::LATELY, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
@@ -42,6 +43,7 @@ pub struct Reporter {
     forgotten: watch::Sender<Option<Instant>>,
     /// The peers of our last life, and until when they may be slower to register than we were.
     remembered: Arc<(View, Instant)>,
+    departures: Arc<Mutex<Departures>>,
 }
 
 enum Report {
@@ -74,8 +76,8 @@ pub fn start(
     }
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
-    let (stored, current, stalled, large, forgotten) = Default::default();
-    (Reporter { labels, reports, stored, current, stalled, large, forgotten, remembered }, view)
+    let (stored, current, stalled, large, forgotten, departures) = Default::default();
+    (Reporter { labels, reports, stored, current, stalled, large, forgotten, remembered, departures }, view)
 }
 
 async fn run(
@@ -131,7 +133,13 @@ impl Reporter {
         (Instant::now() < *until).then_some(view)
     }
 
+    pub fn missing_since_a_loss(&self) -> Vec<Peer> {
+        let has_lost_us = self.forgotten.borrow().is_some_and(|at| at.elapsed() < LATELY);
+        if has_lost_us { self.departures.lock().lately(Instant::now()) } else { Vec::new() }
+    }
+
     pub fn listed(&self, view: View, term: Term) {
+        self.departures.lock().handle_view(&view, Instant::now());
         self.current.store(true, Relaxed);
         self.large.store(view.seats.len() >= chainload_chain::council::SIZE, Relaxed);
         _ = self.reports.send(Report::Listed { view, term });

@@ -93,6 +93,6 @@ fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member
     members.filter(|member| targets.include(member) && seen.insert(member.clone())).collect()
 }
 
-fn member(peer: &Peer) -> Member {
+pub(super) fn member(peer: &Peer) -> Member {
     Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr, labels: Labels::new() }
 }

@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use super::{
-    members::Fleet,
+    members::{Fleet, member},
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question, Scope},
 };
@@ -116,6 +116,11 @@ impl Surveyor {
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|it| unheard.contains(it)).cloned().collect();
         (status.stopped, status.lapsed) = absent.iter().cloned().partition(|it| unheard.contains(it));
+        // Their labels are lost too.
+        let is_meant = |it: &Member| targets.select.is_empty() && targets.include(it);
+        let mut named: HashSet<_> = members.iter().chain(&absent).map(|it| it.node.clone()).collect();
+        let missing = status.nodes.iter_mut().flat_map(|node| std::mem::take(&mut node.missing));
+        status.stopped.extend(missing.filter(|it| is_meant(it) && named.insert(it.node.clone())));
         status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| taken.contains(peer)).collect();
@@ -189,7 +194,9 @@ impl Surveyor {
         };
         let others = others.into_iter().take(MAX_NODES_PER_DELEGATE);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
-        let own = self.reporter.status_with(detail).await;
+        let missing =
+            self.registry.missing_since_a_loss().iter().take(MAX_NODES_PER_DELEGATE).map(member).collect();
+        let own = NodeStatus { missing, ..self.reporter.status_with(detail).await };
         answers.into_iter().flatten().flatten().chain([own]).collect()
     }
 

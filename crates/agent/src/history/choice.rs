@@ -23,15 +23,21 @@ pub fn trim(records: &mut Vec<LoadRecord>) {
 }
 
 /// The latest loads of the named model. With no name, those that are no companions, and for each the companion that
-/// came along with it and ended last, if that was after it.
-pub fn told(mut records: Vec<LoadRecord>, name: Option<&str>) -> Vec<LoadRecord> {
+/// came along with it and ended last, if that was after it. Of those asked for `since` a time, none is left out.
+pub fn told(mut records: Vec<LoadRecord>, name: Option<&str>, since: Option<f64>) -> Vec<LoadRecord> {
     records.sort_by(|a, b| a.asked_unix_seconds.total_cmp(&b.asked_unix_seconds));
-    fold_repeated_failures(&mut records);
+    if since.is_none() {
+        fold_repeated_failures(&mut records);
+    }
     mark_those_beside_larger_loads(&mut records);
     let ended = |at: usize| records[at].asked_unix_seconds + records[at].course.last_seen_at;
     let is_meant =
         |&at: &usize| name.map_or(!records[at].course.is_companion, |it| it == records[at].model.name);
-    let mut chosen = Vec::from_iter((0..records.len()).rev().filter(is_meant).take(MOST_TOLD));
+    let is_recent = |&(count, at): &(usize, usize)| {
+        count < MOST_TOLD || since.is_some_and(|since| since <= records[at].asked_unix_seconds)
+    };
+    let latest = (0..records.len()).rev().filter(is_meant).enumerate().take_while(is_recent);
+    let mut chosen = Vec::from_iter(latest.map(|(_, at)| at));
     for main in chosen.clone().into_iter().filter(|_| name.is_none()) {
         let meanwhile = records[main].asked_unix_seconds - 1.0..=ended(main);
         let outlasts = |&at: &usize| {
@@ -83,7 +89,7 @@ fn a_thousand_adapters_hide_neither_a_model_nor_the_one_that_held_its_server_up(
         course: Course { total_bytes, last_seen_at, is_companion: name == "adapter", ..Course::default() },
     };
     let names = |records: &Vec<_>, name| {
-        Vec::from_iter(told(records.clone(), name).into_iter().map(|it| it.model.name))
+        Vec::from_iter(told(records.clone(), name, None).into_iter().map(|it| it.model.name))
     };
     let mut records = vec![
         record("model", 0, 5.0, 1 << 39),
@@ -106,6 +112,6 @@ fn a_server_that_keeps_failing_still_tells_of_its_first_try() {
         asked_unix_seconds: asked.into(),
         course: Course { failure: Some("it is too large".into()), ..Course::default() },
     };
-    let told = told((0..50).chain([5000]).map(record).collect(), None);
+    let told = told((0..50).chain([5000]).map(record).collect(), None, None);
     assert_eq!(Vec::from_iter(told.iter().map(|it| it.asked_unix_seconds)), [0.0, 49.0, 5000.0]);
 }

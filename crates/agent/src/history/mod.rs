@@ -209,10 +209,10 @@ impl Recorder {
         }
     }
 
-    pub fn tell(&self, name: Option<&str>) -> History {
+    pub fn tell(&self, name: Option<&str>, seconds: Option<f64>) -> History {
         History {
             now_unix_seconds: unix_seconds(),
-            loads: choice::told(self.records(), name),
+            loads: choice::told(self.records(), name, seconds.map(|it| unix_seconds() - it)),
             used: Vec::new(),
             sessions: Vec::new(),
         }

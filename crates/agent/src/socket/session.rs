@@ -207,9 +207,9 @@ impl Session<'_> {
             Request::History { name: Some(name), .. } if name.len() > MAX_NAME_BYTES => {
                 return Err(bad_request("no model has so long a name").into());
             }
-            Request::History { targets, name } => {
+            Request::History { targets, name, seconds } => {
                 return Ok(Some(Reply::Status(
-                    agent.surveyor.survey(&targets, &Detail::History(name)).await,
+                    agent.surveyor.survey(&targets, &Detail::History(name, seconds)).await,
                 )));
             }
             Request::Uses { versions, .. } if versions.len() > chainload_client::protocol::MAX_USES => {

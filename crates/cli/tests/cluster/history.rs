@@ -139,3 +139,15 @@ fn it_has_the_engines_first_answer_and_a_failures_cause_and_leaves_adapters_out(
     assert!(failure.contains("publish"), "{failure}");
     Ok(())
 }
+
+#[test]
+fn a_period_shows_all_its_loads_however_many() -> Result<()> {
+    let cluster = Cluster::start(spec(&[1]))?;
+    for number in 0..10 {
+        let model = cluster.publish(&format!("m{number}"), Shape::of(100_000 + number))?;
+        cluster.load(0, &model)?.served()?;
+    }
+    let found = history(&cluster, &["--since=1h"]);
+    assert_eq!(found["servers"][0]["loads"].as_array().map(Vec::len), Some(10));
+    Ok(())
+}

@@ -94,7 +94,18 @@ impl Client {
 
     /// The same, with the latest loads of each, or with those of the named model.
     pub fn history(&self, targets: &Targets, name: Option<String>) -> Result<FleetStatus, Error> {
-        match self.ask(Request::History { targets: targets.clone(), name })? {
+        self.history_within(targets, name, None)
+    }
+
+    /// The same, with all that were asked for within that time.
+    pub fn history_within(
+        &self,
+        targets: &Targets,
+        name: Option<String>,
+        time: Option<Duration>,
+    ) -> Result<FleetStatus, Error> {
+        let seconds = time.map(|it| it.as_secs_f64());
+        match self.ask(Request::History { targets: targets.clone(), name, seconds })? {
             Reply::Status(status) => Ok(status),
             other => Err(unexpected(&other)),
         }

@@ -131,3 +131,30 @@ async fn a_directory_that_cannot_be_made_is_a_registry_that_is_down() {
     fs::remove_file(obstacle).unwrap();
     until("joining", || a1.is_connected()).await;
 }
+
+#[tokio::test]
+async fn a_node_that_returns_in_another_domain_is_not_absent() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = &Backend::Directory(dir.path().into());
+    join(backend, "a1").await.leave().await;
+    join(backend, "b1").await.leave().await;
+    let me = Peer { domain: "c".into(), ..peer("a1") };
+    let moved = Registry::start(RegistryConfig { me, ..config(backend, "a1") }).unwrap();
+    until("joining", || moved.is_connected()).await;
+    assert_eq!(moved.roster().await.unwrap().absent, [peer("b1")]);
+}
+
+#[tokio::test]
+async fn an_agent_that_restarts_while_its_directory_is_down_knows_its_peers() {
+    let [home, state] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [shared, aside] = ["shared", "aside"].map(|name| home.path().join(name));
+    let backend = &Backend::Directory(shared.join("fleet"));
+    let (a1, a2) = (join(backend, "a1").await, start(backend, "a2", Some(state.path())));
+    let memory = || fs::read_to_string(state.path().join("peers")).unwrap_or_default();
+    until("remembering", || memory().contains(r#""a1""#)).await;
+    for agent in [a2, a1] {
+        agent.leave().await;
+    }
+    fs::rename(&shared, aside).and_then(|()| fs::write(&shared, "")).unwrap();
+    assert_eq!(first_view(&start(backend, "a2", Some(state.path()))).await, view(&["a1", "a2"], &["a1"]));
+}

@@ -40,7 +40,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let targets = args.targets.into();
-    let fleet = args.socket.client().history(&targets, args.name)?;
+    let fleet = args.socket.client().history_within(&targets, args.name, args.since)?;
     let restart = Restart::find(&fleet, unix_seconds(), args.since);
     if args.json {
         output::json(&restart)?;

@@ -63,6 +63,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         let staging = if (rack, place) == (1, 1) { Staging::Failed(too_small) } else { Staging::Staged };
         NodeStatus {
             history: None,
+            missing: Vec::new(),
             retired: Vec::new(),
             versions: Vec::new(),
             servers: Vec::new(),

@@ -207,12 +207,10 @@ fn a_running_node_that_is_cut_off_from_an_emptied_etcd_is_never_left_out_in_sile
     await_keys(&cluster, "members", 1)?;
     // The asked agent doubts the list for 30 s, and may remember the node a little longer.
     let end = std::time::Instant::now() + std::time::Duration::from_secs(90);
-    chainload_abilities::known_bug("F5d", "it is left out", || {
-        while std::time::Instant::now() < end {
-            assert!(!is_left_out(), "it is left out");
-            std::thread::sleep(std::time::Duration::from_millis(500));
-        }
-    });
+    while std::time::Instant::now() < end {
+        assert!(!is_left_out(), "it is left out");
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
     assert_eq!(outcome(&cluster, 0, &["ls", "--nodes=node-0-0,node-1-0"])?.0, 1);
     Ok(())
@@ -254,5 +252,29 @@ fn a_node_that_has_left_does_not_hold_up_gc_and_what_it_used_is_kept() -> Result
     let is_retired =
         |model: &Model| said.lines().any(|it| it.contains(&model.reference[..18]) && it.contains("retired"));
     assert!(code == 0 && is_retired(&idle) && !is_retired(&used), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_only_its_mate_remembers_is_named_after_the_registry_is_emptied() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
+    for node in cluster.all() {
+        cluster.start_agents([node])?;
+        await_keys(&cluster, "members", node + 1)?;
+    }
+    wait_until("its mate has seen it", || {
+        let peers = format!("{}/peers", flag(&cluster, 1, "--state-dir"));
+        std::fs::read_to_string(peers).is_ok_and(|it| it.contains("node-1-1"))
+    })?;
+    stop(&cluster, 2)?;
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    await_keys(&cluster, "members", 2)?;
+    let mut said = String::new();
+    wait_until("the doubt has passed", || {
+        let code;
+        (code, said) = outcome(&cluster, 0, &["ls", "--fleet"]).unwrap();
+        code == 0
+    })?;
+    assert!(said.contains("node-1-1"), "{said}");
     Ok(())
 }
