@@ -33,7 +33,7 @@ The first guess was that this alone cures a load that fails and is then "restore
 | A session for each running agent, closed after its last report | Chosen. It is deleted once handled, so the registry does not grow. Openings are spread over 30 ms for each node. |
 | Any lost connection counts as a restore | Not built. One node's trouble would stop `gc` for all. |
 | A beat every 3 s | Not built: 29,000 revisions a day in etcd. |
-| A beat every sixteenth of the grace, from 3 to 60 s, of which four missed are a gap | Chosen. It needs no memory, and covers a restore, an outage and a full registry alike. |
+| A beat every sixteenth of the grace, from 3 to 60 s, of which four missed are a gap | Chosen. It needs no memory, and covers a restore, an outage and a full registry alike. At first one run with a short grace made brief gaps count for every grace, so each period now has its own time. |
 
 ## A second fleet
 

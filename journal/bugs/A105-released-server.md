@@ -7,8 +7,8 @@ Status: fixed
 
 **Cause.** After `--release-when-ready`, a server was only a connection, and never a use.
 
-**Fix.** `run` keeps the lease and marks it as weak. The agent moves its file to the tier's root, where it outlasts eviction and restarts, and counts it as a use.
+**Fix.** `run` keeps the lease's file, and trades its `flock` for a record lock. (At first it kept both, and an agent of 0.4.0 saw no release.) The agent moves its file to the tier's root, where it outlasts eviction and restarts, and counts it as a use.
 
 **Test.** `test_gc_keeps_the_version_of_an_engine_that_has_released_it`.
 
-**Cost.** Three system calls for each live lease that is looked at.
+**Cost.** Three system calls for each ended lease that is looked at.

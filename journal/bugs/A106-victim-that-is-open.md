@@ -11,4 +11,4 @@ Status: fixed
 
 **Test.** `test_a_released_version_is_not_evicted_while_a_file_of_it_is_mapped`, and the test of open files in `cluster/local/memory.rs`.
 
-**Cost.** Twelve system calls for each of a victim's files, in those two cases only. A file that the agent is sending counts as open under a weak lease, so eviction waits for that.
+**Cost.** Twelve system calls for each of a victim's files, in those two cases only. A file that the agent is hashing counts as open under a weak lease, so eviction waits for that. At first one that it was sending did too; the kernel is now asked by the senders' own descriptor.

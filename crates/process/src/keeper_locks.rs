@@ -16,7 +16,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 const UNDECIDED: i64 = 0;
 /// Locked for as long as it lives.
 const PRESENT: i64 = 1;
-/// Locked by the lease's open file itself, and so for as long as the `flock`, once the lease is weak.
+/// Locked by the lease's open file itself, in place of the `flock`, once the lease is weak.
 const WEAK: i64 = 2;
 
 pub fn take(lease: &File) {
@@ -28,11 +28,12 @@ pub fn stay(lease: &File) {
 }
 
 pub fn weaken(lease: impl AsFd) -> io::Result<()> {
-    Ok(fcntl(lease, FcntlArg::F_OFD_SETLK(&byte(WEAK, libc::F_RDLCK))).map(drop)?)
+    fcntl(&lease, FcntlArg::F_OFD_SETLK(&byte(WEAK, libc::F_RDLCK)))?;
+    File::from(lease.as_fd().try_clone_to_owned()?).unlock()
 }
 
-pub fn is_weak(lease: &Path) -> bool {
-    lock_on(lease, WEAK).is_some_and(|it| it.l_start == WEAK)
+pub fn is_weak(lease: &Path) -> io::Result<bool> {
+    Ok(lock_on(lease, WEAK)?.is_some_and(|it| it.l_start == WEAK))
 }
 
 /// Zero if it is out of our sight.
@@ -45,14 +46,14 @@ pub fn undecided_keeper(lease: &Path) -> Option<u32> {
 }
 
 fn owner(lease: &Path, at: i64) -> Option<u32> {
-    lock_on(lease, at).map(|it| it.l_pid.max(0) as u32)
+    lock_on(lease, at).ok()?.map(|it| it.l_pid.max(0) as u32)
 }
 
-fn lock_on(lease: &Path, at: i64) -> Option<libc::flock> {
-    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(lease).ok()?;
+fn lock_on(lease: &Path, at: i64) -> io::Result<Option<libc::flock>> {
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(lease)?;
     let mut lock = byte(at, libc::F_WRLCK);
-    fcntl(file, FcntlArg::F_GETLK(&mut lock)).ok()?;
-    (lock.l_type != libc::F_UNLCK as i16).then_some(lock)
+    fcntl(file, FcntlArg::F_GETLK(&mut lock))?;
+    Ok((lock.l_type != libc::F_UNLCK as i16).then_some(lock))
 }
 
 fn byte(at: i64, kind: i32) -> libc::flock {

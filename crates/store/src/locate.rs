@@ -52,9 +52,17 @@ impl Store {
         manifest: &Manifest,
         on_file: impl Fn(),
     ) -> Result<(), StoreError> {
-        let record = retrying(|| self.record(model)).await?;
+        self.confirm_places(&retrying(|| self.record(model)).await?, manifest, on_file).await
+    }
+
+    pub(crate) async fn confirm_places(
+        &self,
+        record: &VersionRecord,
+        manifest: &Manifest,
+        on_file: impl Fn(),
+    ) -> Result<(), StoreError> {
         let look = |path: String, size| async move { self.confirm_file(&path, size).await };
-        let found = find_each(&record, manifest, look).buffer_unordered(CONFIRMATIONS_AT_ONCE);
+        let found = find_each(record, manifest, look).buffer_unordered(CONFIRMATIONS_AT_ONCE);
         found.inspect(|_| on_file()).try_collect().await
     }
 

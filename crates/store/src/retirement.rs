@@ -22,9 +22,9 @@ impl Store {
     pub async fn restore(&self, model: &ModelRef) -> Result<(), StoreError> {
         self.objects()?;
         let lookout = Lookout::post(self).await?;
-        let record = self.restorable_record(model, &lookout).await?;
+        let (record, files) = self.restorable_record(model, &lookout).await?;
         self.vouch_for_version(model, &record).await?;
-        self.unretire(model, &lookout).await
+        self.unretire(model, &lookout, files).await
     }
 
     /// Due before a tag is pointed at the version. Fails unless that can be served.
@@ -57,12 +57,18 @@ impl Store {
             self.restore(model).await?;
         }
         let outcome = work.await?;
-        self.unretire(model, &lookout).await.map(|()| outcome)
+        self.unretire(model, &lookout, Vec::new()).await.map(|()| outcome)
     }
 
-    /// The record and the files must have been seen since the `lookout` was posted.
-    pub(crate) async fn unretire(&self, model: &ModelRef, lookout: &Lookout<'_>) -> Result<(), StoreError> {
-        let (needed, own) = ([record_path(model)], Confirmation::of_restoring());
+    /// The record and the files must have been seen since the `lookout` was posted. No sweep may name any of the `needed`.
+    pub(crate) async fn unretire(
+        &self,
+        model: &ModelRef,
+        lookout: &Lookout<'_>,
+        mut needed: Vec<String>,
+    ) -> Result<(), StoreError> {
+        needed.push(record_path(model));
+        let own = Confirmation::of_restoring();
         let earlier = lookout.around(&needed, self.confirm(model, &own)).await?;
         let all = earlier.iter().chain([&own]).cloned().collect();
         self.change_record(model, &[], |old| VersionRecord {
@@ -110,15 +116,16 @@ impl Store {
         .await
     }
 
-    /// A version that is marked as freed is unknown, unless it has all its files and no deletion of any can yet land.
+    /// A version that is marked as freed is unknown, unless all its files are seen and no deletion of any can yet land.
+    /// It then comes with their paths, since they may go with another version.
     pub(crate) async fn restorable_record(
         &self,
         model: &ModelRef,
         lookout: &Lookout<'_>,
-    ) -> Result<VersionRecord, StoreError> {
+    ) -> Result<(VersionRecord, Vec<String>), StoreError> {
         let record = self.stored_record(model).await?;
         if !retrying(|| self.has_mark(Mark::Freed, model, &record)).await? {
-            return Ok(record);
+            return Ok((record, Vec::new()));
         }
         let gone = || StoreError::UnknownVersion(model.clone());
         // Its paths have been listed for deletion. An upload is there only if it is shared, or has come from a backup.
@@ -129,11 +136,16 @@ impl Store {
         let manifest = retrying(|| self.manifest(model)).await?;
         let files =
             record.places().flat_map(|place| manifest.files().iter().map(|it| place.path_of(&it.path)));
-        if lookout.objection(&Vec::from_iter(files.chain([record_path(model)]))).await?.is_some() {
+        let needed = Vec::from_iter(files.chain([record_path(model)]));
+        if lookout.objection(&needed).await?.is_some() {
             return Err(gone());
         }
-        self.check_places(&record, &manifest).await.map_err(|it| if is_loss(&it) { gone() } else { it })?;
-        Ok(record)
+        // A bucket may deny what it lacks.
+        let is_gone = |it: &StoreError| is_loss(it) || matches!(it, StoreError::Denied { .. });
+        self.confirm_places(&record, &manifest, || {})
+            .await
+            .map_err(|it| if is_gone(&it) { gone() } else { it })?;
+        Ok((record, needed))
     }
 
     /// Whatever marks it has.

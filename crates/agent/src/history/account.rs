@@ -25,8 +25,9 @@ const BEAT: &str = "beat";
 const PERIOD: &str = "period";
 const SESSIONS: &str = "node";
 const BEATS_IN_A_GRACE: f64 = 16.0;
-const LEAST_PERIOD: Duration = Duration::from_secs(3);
-const LONGEST_PERIOD: Duration = Duration::from_secs(60);
+/// To choose from. A gap that is too brief for the longest counts only for the graces that go with a shorter one.
+const PERIODS: [f64; 4] = [3.0, 6.0, 15.0, 60.0];
+const LEAST_PERIOD: Duration = Duration::from_secs(PERIODS[0] as u64);
 const BEATS_IN_A_GAP: f64 = 4.0;
 /// So that one or two may be frozen.
 const BEATERS: usize = 3;
@@ -112,12 +113,15 @@ impl Session {
 }
 
 /// `gc`'s side. It begins before the fleet is asked, so that each of its sessions was open by then.
-pub struct Audit(Vec<String>);
+pub struct Audit {
+    sessions: Vec<String>,
+    period: f64,
+}
 
 impl Audit {
     pub async fn begin(registry: &Registry, grace_seconds: f64) -> Result<Self, RegistryError> {
-        let wanted = (grace_seconds / BEATS_IN_A_GRACE).round();
-        let wanted = wanted.clamp(LEAST_PERIOD.as_secs_f64(), LONGEST_PERIOD.as_secs_f64());
+        let wanted =
+            PERIODS.into_iter().rfind(|it| it * BEATS_IN_A_GRACE <= grace_seconds).unwrap_or(PERIODS[0]);
         let period = beat(registry).await?;
         if period.is_none() {
             begin_again(registry).await?;
@@ -126,12 +130,12 @@ impl Audit {
             registry.raise_time_of_use(BEAT, unix_seconds(), f64::INFINITY).await?;
             registry.raise_time_of_use(PERIOD, wanted, f64::INFINITY).await?;
         }
-        registry.names_of_uses(SESSIONS).await.map(Self)
+        Ok(Self { sessions: registry.names_of_uses(SESSIONS).await?, period: wanted })
     }
 
     /// Gives the seconds for which every use is known.
     pub async fn end(self, registry: &Registry, fleet: &FleetStatus) -> Result<f64, RegistryError> {
-        let unanswered = self.unanswered(fleet);
+        let (brief, unanswered) = (since_a_gap_for(self.period), self.unanswered(fleet));
         // Some may have been closed meanwhile.
         let times = registry.times_of_use(&unanswered).await?;
         if times.iter().any(Option::is_some) {
@@ -143,7 +147,8 @@ impl Audit {
         }
         let now = unix_seconds();
         registry.raise_time_of_use(SINCE, now, 0.0).await?;
-        Ok((now - registry.times_of_use(&[SINCE.into()]).await?[0].unwrap_or(now)).max(0.0))
+        let since = registry.times_of_use(&[SINCE.into(), brief]).await?;
+        Ok((now - since[0].unwrap_or(now).max(since[1].unwrap_or_default())).max(0.0))
     }
 
     /// A node that is still registered may yet answer, and any may be there if the list is in doubt.
@@ -151,12 +156,12 @@ impl Audit {
         let answers = fleet.nodes.iter().flat_map(|it| &it.history);
         let answered = BTreeSet::from_iter(answers.flat_map(|it| &it.sessions));
         let silent = Vec::from_iter(fleet.silent.iter().map(stem));
-        self.0.retain(|name| {
+        self.sessions.retain(|name| {
             fleet.registry_error.is_none()
                 && !answered.contains(name)
                 && !silent.iter().any(|it| name.starts_with(it))
         });
-        self.0
+        self.sessions
     }
 }
 
@@ -168,19 +173,26 @@ pub async fn begin_again(registry: &Registry) -> Result<(), RegistryError> {
 /// Gives the period.
 async fn beat(registry: &Registry) -> Result<Option<f64>, RegistryError> {
     let found = registry.times_of_use(&[BEAT.into(), PERIOD.into()]).await?;
-    let Some(period) = found[1].map(|it| it.min(LONGEST_PERIOD.as_secs_f64())) else { return Ok(None) };
-    let age = (unix_seconds() - found[0].unwrap_or_default()).abs();
-    if age > period * BEATS_IN_A_GAP {
+    let Some(period) = found[1].map(|it| it.min(PERIODS[3])) else { return Ok(None) };
+    let now = unix_seconds();
+    let age = (now - found[0].unwrap_or_default()).abs();
+    for missed in PERIODS.into_iter().filter(|it| age > it.max(period) * BEATS_IN_A_GAP) {
+        registry.raise_time_of_use(&since_a_gap_for(missed), now, now).await?;
+    }
+    if age > PERIODS[3] * BEATS_IN_A_GAP {
         tracing::warn!(
             seconds = age,
             "the registry's record of uses has a gap, so gc frees nothing for one more grace"
         );
-        begin_again(registry).await?;
     }
     if age > period {
         registry.raise_time_of_use(BEAT, unix_seconds(), f64::INFINITY).await?;
     }
     Ok(Some(period))
+}
+
+fn since_a_gap_for(period: f64) -> String {
+    if period < PERIODS[3] { format!("{SINCE}{period}") } else { SINCE.into() }
 }
 
 /// What the names of a node's sessions begin with.

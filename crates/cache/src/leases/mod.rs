@@ -218,10 +218,10 @@ impl Leases<'_> {
                 return false;
             }
             let is_alive = may_be_held(&entry.path());
-            if !is_alive && entry.file_name() != LEASE {
+            if !is_alive && entry.file_name() != LEASE && !weak::move_if_weak(&entry.path()) {
                 let _ = fs::remove_file(entry.path());
             }
-            is_alive && !weak::move_if_weak(&entry.path())
+            is_alive
         };
         let is_in_doubt = |entry: &fs::DirEntry| {
             locking_process(entry).is_some_and(|it| it.is_seen_to_have_ended()) && closing::note(entry.path())

@@ -140,9 +140,14 @@ impl OpenFiles {
         drop(self.unsynced.take());
     }
 
-    /// Whether the agent is neither sending from any nor checking any.
-    pub fn is_idle(&self) -> bool {
-        !self.visits.is_locked() && self.space() == Some(Space::default())
+    /// Whether the agent is checking or mending any, by descriptors of its own.
+    pub fn is_visited(&self) -> bool {
+        self.visits.is_locked()
+    }
+
+    /// The one descriptor by which the agent is sending from that file, if it is.
+    pub fn in_use(&self, path: &TierPath) -> Option<Arc<File>> {
+        self.files.try_lock()?.get(&**path)?.file.upgrade()
     }
 
     /// `None` while a file is being opened, which on a hanging disk may be for ever.

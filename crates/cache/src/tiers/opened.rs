@@ -29,12 +29,17 @@ impl Replica {
     fn look_for_openers(&self) -> Option<Opened> {
         let (root, manifest) = (Some(self.home().root()).filter(|_| !self.is_on_disk())?, &self.manifest);
         let is_released = weak::versions_in(&root).is_ok_and(|it| it.contains(&manifest.digest()));
-        // The kernel cannot tell the agent's own readers from others. They let go when it is evicted.
-        let slack = self.still_open.slack_bytes.filter(|_| self.open_files.is_idle());
+        // The kernel cannot tell the agent's own checks from other readers. They let go when it is evicted.
+        let slack = self.still_open.slack_bytes.filter(|_| !self.open_files.is_visited());
         let spare_bytes = if is_released { 0 } else { slack? };
         let is_open = |&file: &usize| {
             let path = self.folders.locate(file).0;
-            self.folders.without_openers(|| open_for_reading(&path).is_ok_and(|it| has_other_opener(&it)))
+            // It is asked by the senders' descriptor, so that they do not count.
+            self.folders.without_openers(|| {
+                let file =
+                    self.open_files.in_use(&path).or_else(|| open_for_reading(&path).ok().map(Into::into));
+                file.is_some_and(|it| has_other_opener(&it))
+            })
         };
         let files = Vec::from_iter(self.layout.files().filter(|&it| self.holds_file(it)).filter(is_open));
         if files.iter().map(|&it| manifest.files()[it].size).sum::<u64>() <= spare_bytes {

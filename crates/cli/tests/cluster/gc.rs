@@ -399,6 +399,16 @@ fn a_gap_in_the_registrys_history_begins_the_grace_again() -> Result<()> {
 }
 
 #[test]
+fn a_brief_gap_counts_only_for_a_short_grace() -> Result<()> {
+    script_with_an_old_registry(
+        r#"sed -i "s/_seconds\":1,/_seconds\":$(($(date +%s) - 45)),/" store/.chainload/versions/$V
+           short() { cl gc --keep=0 --grace=40s --dry-run; }; short | grep 'would be freed'
+           down; touch -d '1 minute ago' registry/uses/beat; up; short | grep 'retired until'
+           sed -i 's/"retired_unix_seconds":[0-9]*,//' store/.chainload/versions/$V; retire; fate free"#,
+    )
+}
+
+#[test]
 fn a_second_use_is_reported_though_the_first_was_only_seconds_ago() -> Result<()> {
     script_with_an_old_registry(
         r#"copy=registry/uses/${V:2:16}; cl run $V -- true; await test -e $copy

@@ -59,6 +59,7 @@ impl<'a> Kept<'a> {
         let mut places = Vec::from_iter(record.into_iter().flat_map(VersionRecord::places).cloned());
         let freed = entries.unfinished().into_iter().flat_map(VersionRecord::places);
         let named = BTreeSet::from_iter(places.iter().chain(freed).map(|it| it.note(model).0));
+        let mut is_whole = entries.denial.is_none();
         for note in entries.notes.difference(&named) {
             match retrying(|| self.store.read_note(note)).await? {
                 None if entries.record.as_ref().is_some_and(|it| it.retired_unix_seconds.is_none()) => {
@@ -66,11 +67,23 @@ impl<'a> Kept<'a> {
                         "cannot tell which files {model} needs, since {note} cannot be read; publish that version again"
                     )));
                 }
+                None => {
+                    is_whole &= !matches!(
+                        retrying(|| self.store.read(note, 0, 1)).await,
+                        Err(StoreError::Denied { .. })
+                    )
+                }
                 place => places.extend(place),
             }
         }
-        let files = if places.is_empty() { None } else { self.files(model).await? };
-        let mut is_whole = entries.denial.is_none() && (files.is_some() || record.is_none());
+        let files = match if places.is_empty() { Ok(None) } else { self.files(model).await } {
+            Err(StoreError::Denied { .. }) => {
+                is_whole = false;
+                None
+            }
+            files => files?,
+        };
+        is_whole &= files.is_some() || record.is_none();
         for (at, (name, content)) in files.iter().flat_map(|it| it.iter().enumerate()) {
             for place in places.iter().filter(|it| !is_source(&it.folder)) {
                 let (own, read) = (Path::new(&place.folder).join(name), PathBuf::from(place.path_of(name)));
@@ -80,7 +93,7 @@ impl<'a> Kept<'a> {
                 }
                 self.needs.own.insert(own);
             }
-            if record.is_some() {
+            if entries.record.is_some() {
                 self.needs.unseen.entry(*content).or_insert_with(|| model.clone());
                 self.holders.entry(*content).or_default().push((model.clone(), at));
             }
@@ -103,11 +116,13 @@ impl<'a> Kept<'a> {
         self.needs.of(path.as_ref(), content)
     }
 
-    /// `None` if the manifest is lost, or is not ours to read.
+    /// `None` if the manifest is lost.
     pub async fn files(&mut self, model: &ModelRef) -> Result<Option<Files>, StoreError> {
         if !self.memory.files.contains_key(&model.digest) {
             let manifest = match retrying(|| self.store.manifest(model)).await {
-                Err(error) if error.is_permanent() => return Ok(None),
+                Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. } | StoreError::Invalid(_)) => {
+                    return Ok(None);
+                }
                 manifest => manifest?,
             };
             let files = manifest.files().iter().enumerate();

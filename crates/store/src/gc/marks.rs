@@ -44,7 +44,7 @@ impl Mark {
 }
 
 impl Store {
-    /// One attempt, with `GET` alone. It takes no request unless the record is retired.
+    /// One attempt, for which `GET` is enough. It takes no request unless the record is retired.
     pub(crate) async fn has_mark(
         &self,
         mark: Mark,
@@ -55,6 +55,11 @@ impl Store {
         match self.read_whole(&path, 1).await {
             Ok(_) | Err(StoreError::Shrunk(_)) => Ok(true),
             Err(StoreError::Denied { .. }) if matches!(&*self.backend, Backend::Directory(_)) => Ok(true),
+            // An agent need not be able to list, and then cannot tell.
+            Err(StoreError::Denied { .. }) if self.objects().is_ok() => self
+                .lists(&path)
+                .await
+                .or_else(|error| if error.is_permanent() { Ok(false) } else { Err(error) }),
             // For what it lacks, a server may also give 403, or a page.
             Err(error) if error.is_permanent() => Ok(false),
             Err(error) => Err(error),

@@ -101,10 +101,10 @@ impl Store {
         PublishedVersion { model, record, .. }: &mut PublishedVersion,
     ) -> Result<(), StoreError> {
         let lookout = Lookout::post(self).await?;
-        let stored = self.restorable_record(model, &lookout).await?;
+        let (stored, files) = self.restorable_record(model, &lookout).await?;
         self.undo_deletions(model, record).await;
         retrying(|| async { self.check_places(&stored, &self.manifest(model).await?).await }).await?;
-        self.unretire(model, &lookout).await?;
+        self.unretire(model, &lookout, files).await?;
         record.retired_unix_seconds = None;
         Ok(())
     }

@@ -30,7 +30,13 @@ impl Leftovers {
         model: &ModelRef,
         record: &VersionRecord,
     ) -> Result<Self, StoreError> {
-        let (mut found, files) = (Self::default(), kept.files(model).await?.unwrap_or_default());
+        let files = match kept.files(model).await {
+            Err(denial @ StoreError::Denied { .. }) if !record.has_upload() => {
+                return Ok(Self { hold: Some(denial.to_string()), ..Self::default() });
+            }
+            files => files?.unwrap_or_default(),
+        };
+        let mut found = Self::default();
         for place in record.places().filter(|it| !is_source(&it.folder)) {
             if !kept.is_direct(&place.folder) {
                 continue;

@@ -338,3 +338,45 @@ async fn another_stores_upload_is_not_published() {
     let outcome = open(root.path()).publish(&path, "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await;
     assert!(outcome.unwrap_err().to_string().contains("another store's upload"));
 }
+
+#[tokio::test]
+async fn a_freed_version_is_not_restored_if_its_files_are_denied_or_go_with_another_name() {
+    let bucket = Bucket::new();
+    let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
+    let model = publish_step(store, root, UPLOAD, "m", 1).await;
+    publish_step(store, root, UPLOAD, "other", 1).await;
+    for name in [None, Some("m".into())] {
+        fates(store, &Policy { name, ..ruthless() }).await;
+    }
+    let careless = gateway.store.clone().with_incomplete_allowed(true);
+    gateway.plan(Fault::Hold, |method, url| method == Method::PUT && url.contains(".restored-"));
+    let mut restoring = Box::pin(careless.restore(&model));
+    assert!(gateway.until_held(&mut restoring).await.is_none());
+    fates(store, &ruthless()).await;
+    gateway.release().await;
+    assert!(restoring.await.is_err() && store.record(&model).await.is_err());
+
+    // It is no loss, and yet no proof of the file.
+    let (root, store) =
+        (tempfile::tempdir().unwrap(), |root: &Path| open(root).with_incomplete_allowed(true));
+    let (root, store) = (root.path(), &store(root.path()));
+    let model = publish_step(store, root, UPLOAD, "m", 1).await;
+    for _ in 0..2 {
+        fates(store, &ruthless()).await;
+    }
+    symlink(root.join(UPLOAD), root.join(UPLOAD)).unwrap();
+    assert!(store.restore(&model).await.is_err() && store.record(&model).await.is_err());
+}
+
+#[tokio::test]
+async fn a_denied_manifest_makes_no_run_forget_an_upload() {
+    let bucket = Bucket::new();
+    let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
+    publish_step(store, root, UPLOAD, "m", 1).await;
+    fates(store, &ruthless()).await;
+    let deny = || gateway.plan(Fault::Refuse(403), |_, url| url.contains("/manifests/"));
+    let outcome = gateway.store.gc_asking(&ruthless(), &mut |_, _| deny()).await;
+    assert!(matches!(outcome, Err(StoreError::Denied { .. })), "{outcome:?}");
+    fates(store, &ruthless()).await;
+    assert_eq!(bytes_in(&root.join("chainload-uploads")), 0);
+}

@@ -42,10 +42,14 @@ async fn publish_step(store: &Store, root: &Path, folder: &str, name: &str, step
 }
 
 async fn upload(store: &Store, name: &str, files: &Files) -> ModelRef {
+    try_upload(store, name, files).await.unwrap()
+}
+
+async fn try_upload(store: &Store, name: &str, files: &Files) -> Result<ModelRef, StoreError> {
     let (local, all) = (tempfile::tempdir().unwrap(), &Selection::default());
     write(&local.path().join("f"), files);
     let upload = store.upload(&local.path().join("f"), name, all, CHUNK_BYTES).await.unwrap();
-    store.publish_upload(&upload, name, all, |_, _| {}).await.unwrap()
+    store.publish_upload(&upload, name, all, |_, _| {}).await
 }
 
 /// From any of its places, as an agent would.

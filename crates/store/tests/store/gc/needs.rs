@@ -60,8 +60,12 @@ async fn play(events: Vec<Event>) {
         let (known, weights) = (Vec::from_iter(steps.keys().cloned()), weights_in(root));
         let pick = |at: usize| &known[at % known.len()];
         match event {
+            // A killed run's sweep may hold it up.
             Event::Upload(step, name) => {
-                _ = steps.insert(upload(store, &format!("m{name}"), &files_of(step)).await, step)
+                match try_upload(store, &format!("m{name}"), &files_of(step)).await {
+                    Err(StoreError::Unavailable { cause, .. }) if cause.contains("is deleting it") => {}
+                    outcome => _ = steps.insert(outcome.unwrap(), step),
+                }
             }
             Event::Publish(step, name) => {
                 let folder = format!("f{step}-{number}");
