@@ -5,7 +5,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::{
     Store, StoreError,
-    backend::Backend,
+    backend::{Backend, fresh::is_in_user_space},
     layout::{OWN_FOLDER, manifest_path, parse_path},
     retry::retrying,
 };
@@ -121,7 +121,7 @@ impl Store {
 
     /// Whether it may go on showing our files as they were before another machine wrote them.
     pub(crate) fn may_be_stale(&self) -> bool {
-        matches!(&*self.backend, Backend::Directory(it) if it.is_in_user_space())
+        matches!(&*self.backend, Backend::Directory(it) if is_in_user_space(it.root()))
     }
 
     /// The sorted paths under one of our folders, relative to it.

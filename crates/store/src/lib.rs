@@ -64,6 +64,7 @@ pub use inventory::{Catalog, PublishedVersion};
 pub use layout::{DEFAULT_CHUNK_BYTES, is_source};
 pub use location::Location;
 use object_store::ObjectStore;
+pub use origins::Naming;
 pub use pack::{PackIndex, Unpacker, pack_chunk};
 pub use record::VersionRecord;
 pub use retry::{Job, retrying};

@@ -23,22 +23,31 @@ use crate::{
 const ORIGINS_AT_ONCE: usize = 16;
 
 /// A publisher's wish that a URL should stand for its version.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Naming {
     url: String,
-    /// Whether it gives way to any version that the URL stands for already.
-    is_once: bool,
+    kind: Kind,
     /// What the URL stood for before its source was asked.
     seen: Vec<ModelRef>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    /// It gives way only to a later commit or digest.
+    Latest,
+    /// It gives way to any version that the URL stands for already.
+    Once,
+    /// Nobody asked for it, so it leaves alone a URL that stands for other files under another name.
+    Incidental,
+}
+
 impl Naming {
-    /// For the URL of one commit or digest.
-    pub(crate) fn of_exact(url: &str) -> Result<Self, StoreError> {
-        Ok(Self { url: canonical(url)?, is_once: false, seen: Vec::new() })
+    /// For the commit or digest that another URL has led to.
+    pub fn incidental(url: &str) -> Result<Self, StoreError> {
+        Ok(Self { url: canonical(url)?, kind: Kind::Incidental, seen: Vec::new() })
     }
 
-    pub(crate) fn url(&self) -> &str {
+    pub fn url(&self) -> &str {
         &self.url
     }
 }
@@ -88,7 +97,7 @@ impl Store {
             Ok(models) if models.is_empty() => {
                 return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(text.into())));
             }
-            Err(StoreError::Damaged { .. } | StoreError::Missing(_) | StoreError::Contended(_)) => false,
+            Err(StoreError::Damaged { .. } | StoreError::Missing(_)) => false,
             models => models.map(|_| true)?,
         };
         let remove =
@@ -108,14 +117,14 @@ impl Store {
             // Whatever we miss here counts as a rival's, and has the source asked again.
             seen => seen.ok().filter(|_| !is_once).unwrap_or_default(),
         };
-        Ok(Naming { url, is_once, seen })
+        Ok(Naming { url, kind: if is_once { Kind::Once } else { Kind::Latest }, seen })
     }
 
     /// Lets the URL stand for `model`, which was published from its `exact` commit or digest, unless another publisher has
     /// got further meanwhile. Gives the version that the caller should go on with.
     pub(crate) async fn note_origin(
         &self,
-        Naming { url, is_once, seen }: &Naming,
+        Naming { url, kind, seen }: &Naming,
         exact: &str,
         model: &ModelRef,
     ) -> Result<ModelRef, StoreError> {
@@ -123,13 +132,19 @@ impl Store {
         let as_private_as_record =
             Moves { store: self, head: origin.0.files.head.clone(), forerunner: record_path(model) };
         as_private_as_record.write("url", format!("{url}\n")).await?;
+        let is_once = *kind == Kind::Once;
+        let is_taken = |listed: &[ModelRef]| {
+            *kind == Kind::Incidental
+                && listed.iter().any(|it| it.name != model.name && it.digest != model.digest)
+        };
         loop {
             let add = |last: &Last<_>| {
-                let is_news = |it: &ModelRef| !seen.contains(it) && (*is_once || it.name == model.name);
+                let is_news = |it: &ModelRef| !seen.contains(it) && (is_once || it.name == model.name);
                 let is_done = last.trouble.is_none() && listed(last).last() == Some(model);
                 // What a denied move says of other names would be lost.
                 let is_blind = matches!(last.trouble, Some(StoreError::Denied { .. }));
-                let is_overtaken = last.trouble.is_none() && listed(last).iter().any(is_news);
+                let is_overtaken =
+                    last.trouble.is_none() && (is_taken(listed(last)) || listed(last).iter().any(is_news));
                 let others = listed(last).iter().filter(|it| it.name != model.name);
                 (!is_done && !is_blind && !is_overtaken).then(|| others.chain([model]).cloned().collect())
             };
@@ -139,7 +154,10 @@ impl Store {
                 self.keep_named(model).await.map_err(|it| it.unknown_if(change.is_made, url))?;
                 return Ok(model.clone());
             }
-            if *is_once && let Some(first) = self.published_from(url).await? {
+            if is_taken(&seen) {
+                return Ok(model.clone());
+            }
+            if is_once && let Some(first) = self.published_from(url).await? {
                 return Ok(first);
             }
             if !is_once

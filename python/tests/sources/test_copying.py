@@ -155,7 +155,9 @@ def test_publishers_of_one_url_at_once_forget_no_name(hub, cluster, is_bucket, h
     stored = bucket.objects or read_folder(cluster.store)
     moves = filter(None, (re.fullmatch(r"(.*/origins/.*)@(\d+)", key) for key in stored))
     last = {move[1]: stored[move[0]] for move in sorted(moves, key=lambda move: int(move[2]))}
-    assert [sorted(it.decode().split()) for it in last.values()] == [refs, refs]
+    # The commit's own URL, which nobody has asked for, stays with the first.
+    of_commit, of_branch = sorted((sorted(it.decode().split()) for it in last.values()), key=len)
+    assert of_branch == refs and len(of_commit) == 1 and of_commit[0] in refs
 
 
 def writes_origin(exchange):

@@ -11,6 +11,7 @@ from urllib.parse import unquote
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, NO_SUCH_VERSION, assert_fails
+from conftest import known_bug
 from server import Exchange, Server
 from test_tags import FOLDERS, publish_all, resolve, tag, writes_tag
 
@@ -368,6 +369,56 @@ def test_back_fails_if_the_tag_has_moved_since_it_looked(rig: Rig, write: int) -
 
     assert_fails(rig.run_through(overtake, "tag", "--back", "m:prod"), 1, "has moved meanwhile")
     assert [version for version, _ in rig.history()] == [2, 1, 0]
+
+
+def test_two_rivals_that_are_killed_leave_a_tag_that_resolves_and_stays(rig: Rig) -> None:
+    def refuse_move(method: str, key: str) -> object:
+        return method == "PUT" and key == f"{HEAD}@moves@3" and (403, {}, b"")
+
+    rig.tag(0, 1)
+    late = {f"{HEAD}@moves@2": rig.bucket.objects.pop(f"{HEAD}@moves@2")}
+    rig.bucket.objects[f"{HEAD}@moves"] = b"1\n"
+    assert_fails(rig.tag_through(refuse_move, 2), DENIED)
+    rig.bucket.objects |= late
+    assert f"{HEAD}@moves@2.fenced" in rig.files() and rig.version() == 1
+    assert "prod" in rig.cluster.command("versions", "--store", rig.bucket.store, check=True).stdout
+    rig.tag(2)
+    assert [version for version, _ in rig.history()] == [2, 1, 0]
+
+
+def test_the_history_has_a_move_that_showed_while_its_rival_was_stalled(rig: Rig) -> None:
+    def hold_back(number: int) -> dict[str, bytes]:
+        rig.bucket.objects[f"{HEAD}@moves"] = b"1\n"
+        return {f"{HEAD}@moves@{number}": rig.bucket.objects.pop(f"{HEAD}@moves@{number}")}
+
+    rig.tag(0, 1)
+    first = hold_back(2)
+    rig.tag(2)
+    second = hold_back(3)
+    for version, late in (1, first), (2, second):
+        rig.bucket.objects |= late
+        assert rig.version() == version
+    with known_bug("B116", "it is left out"):
+        assert [version for version, _ in rig.history()] == [2, 1, 0], "it is left out"
+
+
+@pytest.mark.parametrize("release", OLD_TAGS)
+def test_the_history_has_an_earlier_releases_move_between_two_of_ours(rig: Rig, release: str) -> None:
+    rig.tag(0)
+    rig.tag_as(release, 1)
+    rig.tag(2)
+    assert [version for version, _ in rig.history()] == [2, 1, 0]
+
+
+def test_a_conditional_write_that_lands_twice_hides_no_rollback(rig: Rig) -> None:
+    rig.write_by_hand(0)
+    rig.tag(1)
+    [closing] = [it for it in rig.bucket.log if it.method == "PUT" and unquote(it.path).endswith(HEAD)]
+    rig.write_by_hand(0)
+    rig.bucket.answer(closing)
+    found = rig.cluster.command("resolve", "m:prod", "--store", rig.bucket.store)
+    with known_bug("B115", "the rollback is lost"):
+        assert found.stdout.strip() != rig.refs[1], "the rollback is lost"
 
 
 def test_back_goes_to_the_last_other_version_and_passes_over_failures_and_removals(rig: Rig) -> None:

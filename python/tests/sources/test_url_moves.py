@@ -80,3 +80,13 @@ def test_an_untag_that_fails_leaves_the_url_or_says_that_it_may_not_have(
         ).returncode
         found = cluster.command("resolve", URL, "--store", bucket.store).returncode
         assert (code, found) in [(77, 0), (0, NO_SUCH_VERSION)]
+
+
+@pytest.mark.parametrize("flags", [[], ["--upload"], ["--upload", "--once"]], ids=" ".join)
+def test_publishing_a_branch_leaves_its_commit_to_whoever_has_named_that(
+    cluster: Cluster, hub: Hub, flags: list[str]
+) -> None:
+    pinned = f"{URL}@{hub.push('org/m', {'w': b'weights', 'notes': b'more'})}"
+    part = cluster.index(pinned, "--exclude=notes", name="llama")
+    assert cluster.index(URL, *flags) == resolve(cluster, cluster.store, URL)
+    assert resolve(cluster, cluster.store, pinned) == part

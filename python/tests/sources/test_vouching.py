@@ -1,5 +1,6 @@
 """`publish`, `tag` and `resolve` vouch only for what will load, and never abort."""
 
+import mmap
 import os
 import resource
 import subprocess
@@ -231,3 +232,13 @@ def test_the_owner_of_private_files_can_read_their_manifest(cluster: Cluster) ->
         as_user = {"user": user, "group": user, "extra_groups": [], "capture_output": True}
         for it in descriptions(cluster):
             assert subprocess.run(["cat", it.name], cwd=it.parent, **as_user).returncode == code, it
+
+
+def test_tag_sees_a_write_through_a_mapping_in_memory(cluster: Cluster) -> None:
+    (cluster.store / "m").mkdir()
+    (cluster.store / "m/w").write_bytes(bytes(1 << 20))
+    with open(cluster.store / "m/w", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[0] = 1
+        ref = cluster.index("m")
+        mapped[0] = 2
+    assert_fails(cluster.command("tag", ref, "prod", "--store", cluster.store), BAD_DATA, "has changed")

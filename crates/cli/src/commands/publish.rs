@@ -4,7 +4,7 @@ use anyhow::Context;
 use chainload_client::Speedometer;
 use chainload_model::{Manifest, ModelRef};
 use chainload_store::{
-    Claimed, DEFAULT_CHUNK_BYTES, Guarded, Job, Selection, Store, StoreError, is_source, retrying,
+    Claimed, DEFAULT_CHUNK_BYTES, Guarded, Job, Naming, Selection, Store, StoreError, is_source, retrying,
 };
 use clap::builder::BoolishValueParser;
 
@@ -148,19 +148,22 @@ fn publish_once(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
 /// A copy from the hub is published under its commit first, so that the store can say which one its branch was at.
 fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
     let url = &args.path;
-    if !(args.upload && url.starts_with("hf://")) {
-        return publish(args, url, name, args.once);
+    if !(args.upload && is_source(url)) {
+        return publish(args, name, None);
     }
-    let earlier = |url| match args.once {
-        true => args.with_store(async |store| store.published_from(url).await),
-        false => Ok(None),
-    };
     let naming = args.with_store(async |store| store.begin_naming(url, args.once).await)?;
-    let commit = args.with_store(async |store| store.url_of_commit(url).await)?;
-    // Under any name, since a second choice of files would make the commit's URL ambiguous for those who use it.
-    let (model, job) = match earlier(&commit)? {
+    let commit = match url.starts_with("hf://") {
+        true => args.with_store(async |store| store.url_of_commit(url).await)?,
+        false => naming.url().to_owned(),
+    };
+    if commit == naming.url() {
+        return publish(args, name, Some(&naming));
+    }
+    let earlier = args.once.then(|| args.with_store(async |store| store.published_from(&commit).await));
+    // Under any name, since the first choice of files holds for a commit.
+    let (model, job) = match earlier.transpose()?.flatten() {
         Some(model) => (model, Job::of(0)),
-        None => publish(args, &commit, name, false)?,
+        None => publish(args, name, Some(&Naming::incidental(&commit)?))?,
     };
     let model =
         args.with_store(async |store| job.run(store.name_by_branch(&naming, &commit, &model)).await)?;
@@ -168,16 +171,17 @@ fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)>
 }
 
 /// The steps that follow are part of its job, even before they know their own size.
-fn publish(args: &Args, path: &str, name: &str, is_once: bool) -> anyhow::Result<(ModelRef, Job)> {
+fn publish(args: &Args, name: &str, to_copy: Option<&Naming>) -> anyhow::Result<(ModelRef, Job)> {
+    let path = args.path.as_str();
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
-        if !is_source(path) {
+        let Some(naming) = to_copy else {
             return store.upload(path.as_ref(), name, &selection, chunk_bytes).await;
-        }
+        };
         let mut meter = Meter::new(name);
         let progress = paced(&mut meter, "copying");
-        let upload = store.download(path, name, &selection, chunk_bytes, is_once, progress).await;
+        let upload = store.download(naming, name, &selection, chunk_bytes, progress).await;
         upload.inspect(|_| meter.finish("copied"))
     };
     let upload = args.upload.then(|| args.with_store(upload)).transpose()?;

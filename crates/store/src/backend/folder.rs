@@ -25,7 +25,6 @@ use super::{
 use crate::{Selection, StoreError, blocking, layout::parse_path};
 
 const SYNCS_IN_FLIGHT: usize = 16;
-const FUSE: rustix::fs::FsWord = 0x6573_5546;
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
 impl Directory {
@@ -141,11 +140,6 @@ impl Directory {
     /// In tmpfs, a write through a mapping leaves no trace in a file's times.
     pub fn is_in_memory(&self, folder: &str) -> bool {
         rustix::fs::statfs(self.root().join(folder)).is_ok_and(|it| it.f_type == TMPFS)
-    }
-
-    /// Such a mount, as rclone's, keeps caches that we cannot refresh.
-    pub fn is_in_user_space(&self) -> bool {
-        rustix::fs::statfs(self.root()).is_ok_and(|it| it.f_type == FUSE)
     }
 
     fn real_root(&self) -> Result<PathBuf, StoreError> {

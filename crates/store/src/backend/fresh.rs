@@ -6,7 +6,14 @@
 use std::{collections::BTreeMap, os::unix::fs::MetadataExt, path::Path};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, NFS_SUPER_MAGIC, StatxFlags, statfs, statx};
+use rustix::fs::{AtFlags, CWD, FsWord, NFS_SUPER_MAGIC, StatxFlags, statfs, statx};
+
+const FUSE: FsWord = 0x6573_5546;
+
+/// Such a mount keeps caches that we cannot refresh.
+pub fn is_in_user_space(path: &Path) -> bool {
+    statfs(path).is_ok_and(|it| it.f_type == FUSE)
+}
 
 /// Due before `path` is looked up beneath `root`. What fails here will fail there too.
 pub fn refresh(root: &Path, path: impl AsRef<Path>) {

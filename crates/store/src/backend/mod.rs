@@ -5,7 +5,7 @@ pub mod bucket;
 pub mod credentials;
 pub mod directory;
 pub mod folder;
-mod fresh;
+pub mod fresh;
 pub mod inside;
 pub mod listed;
 pub mod modes;

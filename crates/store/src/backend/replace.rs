@@ -18,6 +18,7 @@ use rustix::{
 
 use super::{
     acl::{ACL, Acl, NFS4_ACL, attribute},
+    fresh::is_in_user_space,
     modes::Access,
 };
 
@@ -113,8 +114,18 @@ fn through_draft(
 ) -> io::Result<()> {
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("{DRAFT_MARK}{}", fastrand::u32(..)));
-    let filled = create(draft.as_ref()).and_then(|file| fill(file, bytes));
-    let outcome = filled.and_then(|()| fs::rename(&draft, path).map_err(explain));
+    let rename = || fs::rename(&draft, path).map_err(explain);
+    let outcome = create(draft.as_ref()).and_then(|mut file| {
+        bytes.iter().try_for_each(|piece| file.write_all(piece))?;
+        sync(Ok(&file))?;
+        // rclone begins to send a file when that is closed, and loses a rename that comes then.
+        if is_in_user_space(draft.as_ref()) && is_rclone(&file) {
+            return rename().and_then(|()| Ok(nix::unistd::close(file)?));
+        }
+        // Some mounts send the bytes only now. Dropping the file, or a clone of it, would hide their error.
+        nix::unistd::close(file)?;
+        rename()
+    });
     outcome.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
@@ -129,11 +140,12 @@ fn explain(error: io::Error) -> io::Error {
     io::Error::new(kind, format!("cannot rename a file there: {error}{advice}"))
 }
 
-fn fill(mut draft: File, bytes: &PutPayload) -> io::Result<()> {
-    bytes.iter().try_for_each(|piece| draft.write_all(piece))?;
-    sync(Ok(&draft))?;
-    // Some mounts send the bytes only now. Dropping the file, or a clone of it, would hide their error.
-    Ok(nix::unistd::close(draft)?)
+fn is_rclone(file: &File) -> bool {
+    let (Ok(meta), Ok(mounts)) = (file.metadata(), fs::read_to_string("/proc/self/mountinfo")) else {
+        return false;
+    };
+    let device = format!("{}:{}", rustix::fs::major(meta.dev()), rustix::fs::minor(meta.dev()));
+    mounts.lines().any(|it| it.split(' ').nth(2) == Some(&device) && it.contains(" - fuse.rclone "))
 }
 
 /// Whoever could read the old file, or could read a new one, can read this, and nobody else. The old owner, group and ACL

@@ -38,7 +38,10 @@ impl Store {
         if !is_source(&location.folder) && selection.left_out().any(|(name, _)| name == ".cache") {
             let folder = location.path_of(HUB_DOWNLOADS);
             // It is no part of the version, so it need not be readable.
-            let names = retrying(|| self.names_in(&folder)).await.unwrap_or_default();
+            let names = match retrying(|| self.names_in(&folder)).await {
+                Err(error) if error.is_permanent() => Vec::new(),
+                names => names?,
+            };
             let names = names.iter().filter(|name| name.ends_with(".incomplete"));
             downloads.extend(names.map(|name| format!("{HUB_DOWNLOADS}/{name}")));
         }

@@ -1,8 +1,8 @@
 //! Making a move. All of an entry's moves fall in one order, and each is decided in view of the one before it.
 //!
 //! A writer takes a number, and reads the moves below it. A rival that has taken a lower one may have yet to write. So the
-//! writer *fences* each such gap, and then reads it once more. A move that lands too late for that read is one that no
-//! reader accepts, since readers look for its fence after they have read it.
+//! writer *fences* each such gap, and then reads it once more. A move that lands too late for that read is hidden
+//! by the writer's own. Readers wait for that, since they look for a move's fence after they have read it.
 //!
 //! A move *stands* once the next number has been seen free after it landed: every later writer will follow it. Until then
 //! its writer goes on, and makes it again only if the moves that stand have left it out. So nothing is ever taken back.

@@ -29,8 +29,7 @@ pub struct MoveId {
 
 impl<V: Value> Move<V> {
     pub fn after(last: Option<&Self>, number: u64, value: V) -> Self {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { number, value, unix_nanos: Some(now.as_nanos() as u64), follows: last.map(Self::id) }
+        Self { number, value, unix_nanos: Some(unix_nanos()), follows: last.map(Self::id) }
     }
 
     pub fn decode(text: &str, number: u64) -> Result<Self, String> {
@@ -69,8 +68,12 @@ pub fn encode_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
     numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t")).collect()
 }
 
-fn decode_numbers<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<u64> {
+pub fn decode_numbers<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<u64> {
     lines.map_while(|line| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok()).collect()
+}
+
+pub fn unix_nanos() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
 
 pub fn hash(text: &str) -> u64 {

@@ -5,7 +5,7 @@
 //! HEAD           has a recent move's number. Readers start there, and go up.
 //! HEAD@N.taken   number N is used up. These have no gaps.
 //! HEAD@N         move N. Only its number's winner writes it, and may have died first.
-//! HEAD@N.fenced  a later writer did not find move N, and may pass over it
+//! HEAD@N.fenced  when a later writer did not find move N, and so may pass over it
 //! HEAD@turn      the word of whoever last tried for a number
 //! ```
 //!
@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use self::format::encode_numbers;
+use self::format::{encode_numbers, unix_nanos};
 use crate::{Store, StoreError, backend::Backend, layout::parse_path, retry::retrying};
 
 const MAX_MARK_BYTES: usize = 4096;
@@ -115,7 +115,7 @@ impl<'a> Moves<'a> {
     }
 
     async fn fence(&self, number: u64) -> Result<(), StoreError> {
-        self.write(fenced(number), "\n".into()).await
+        self.write(fenced(number), encode_numbers([unix_nanos()])).await
     }
 
     async fn is_fenced(&self, number: u64) -> Result<bool, StoreError> {

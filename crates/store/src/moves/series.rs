@@ -11,15 +11,15 @@ use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow, time::Du
 use object_store::ObjectStoreExt;
 
 use super::{
-    Moves,
-    format::{Move, Value},
+    Moves, fenced,
+    format::{Move, Value, decode_numbers, unix_nanos},
 };
 use crate::{StoreError, layout::parse_path, retry::retrying};
 
 /// Further below the head, it is as quick to search upwards from the first move.
 const MAX_MOVES_BEHIND: usize = 100;
-/// Pauses of 20 ms, doubling: about 5 s for one of two rivals to settle a fenced move.
-const FENCED_LOOKS: u32 = 8;
+/// For one of two rivals to settle a fenced move. After that both count as dead.
+const FENCE_PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 
 /// Makes the error for a file that cannot be decoded, from its path and the cause.
@@ -66,22 +66,36 @@ impl<'a, V: Value> Series<'a, V> {
         retrying(|| self.files.write_at(&self.files.head, format!("{number}\n"))).await
     }
 
-    /// The move that a reader goes by, given the head's number.
+    /// The move that a reader goes by, given the head's number. If the last is fenced, a rival may be about to pass over
+    /// it, so that is waited for. If none does, the next writer will follow it too.
     pub async fn current(&self, head: u64) -> Result<Option<Move<V>>, StoreError> {
-        for looks in 0..FENCED_LOOKS {
+        let mut waited = Duration::ZERO;
+        loop {
             let Last { known, step, trouble, .. } = self.last(head, None).await?;
             trouble.map_or(Ok(()), Err)?;
             match step {
                 None if head > 0 => return Err(StoreError::Missing(self.files.path(head))),
-                Some(it) if it.number > known && self.files.is_fenced(it.number).await? => {}
+                Some(it)
+                    if it.number > known
+                        && waited < FENCE_PATIENCE
+                        && self.has_new_fence(it.number).await? => {}
                 step => return Ok(step),
             }
-            tokio::time::sleep(FIRST_PAUSE * (1 << looks)).await;
+            let pause = waited.clamp(FIRST_PAUSE, FENCE_PATIENCE / 5);
+            tokio::time::sleep(pause).await;
+            waited += pause;
         }
-        Err(StoreError::Contended(format!(
-            "two commands were setting {} at once, and neither has finished; repeat one of them",
-            self.files.head
-        )))
+    }
+
+    /// Its time only spares readers a wait that cannot help.
+    async fn has_new_fence(&self, number: u64) -> Result<bool, StoreError> {
+        let path = self.files.path(fenced(number));
+        match self.read(&path, |text| Ok(decode_numbers(text.lines()).first().copied())).await {
+            Err(StoreError::Damaged { .. }) => Ok(false),
+            time => Ok(time?
+                .flatten()
+                .is_some_and(|it| unix_nanos().saturating_sub(it) < FENCE_PATIENCE.as_nanos() as u64)),
+        }
     }
 
     /// Among the moves below `end`, or else among all.

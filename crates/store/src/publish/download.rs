@@ -26,6 +26,7 @@ use crate::{
     backend::{Backend, modes::Access},
     blocking,
     layout::parse_path,
+    origins::Naming,
     retry::Job,
     source::{
         download::Download,
@@ -63,20 +64,18 @@ struct CopiedFile {
 
 impl Store {
     /// `progress` is told the bytes written so far, and about how many there will be. A failure leaves no file behind.
-    /// If it `is_once`, publishing the copy gives way to any version that the URL stands for by then.
     pub async fn download(
         &self,
-        url: &str,
+        naming: &Naming,
         name: &str,
         selection: &Selection,
         chunk_bytes: u32,
-        is_once: bool,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Upload, StoreError> {
         check(&[], &Selection::default(), chunk_bytes)?;
         let folder = new_folder_for(name)?;
         self.objects()?;
-        let naming = self.begin_naming(url, is_once).await?;
+        let url = naming.url();
         let (exact, blobs) = self.sources.downloads(url, selection).await?;
         let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
         let job = Job::of(total);
@@ -116,7 +115,7 @@ impl Store {
         if outcome.is_err() {
             self.discard(&copy.folder).await;
         }
-        let (path, origin) = (copy.folder.clone(), Some((naming, exact)));
+        let (path, origin) = (copy.folder.clone(), Some((naming.clone(), exact)));
         Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origin })
     }
 }

@@ -84,7 +84,7 @@ impl Store {
         exact: &str,
         model: &ModelRef,
     ) -> Result<ModelRef, StoreError> {
-        let of_exact = Naming::of_exact(exact)?;
+        let of_exact = Naming::incidental(exact)?;
         if of_exact.url() != naming.url() {
             self.note_origin(&of_exact, exact, model).await?;
         }

@@ -29,9 +29,6 @@ impl Store {
         commit: &str,
         model: &ModelRef,
     ) -> Result<ModelRef, StoreError> {
-        if naming.url() == commit {
-            return Ok(model.clone());
-        }
         self.commits(model).write(key(naming.url())?, commit.to_owned()).await?;
         self.note_origin(naming, commit, model).await
     }

@@ -83,7 +83,7 @@ impl Store {
     pub async fn untag(&self, tag: &Tag) -> Result<Option<ModelRef>, StoreError> {
         self.objects()?;
         let was = match self.resolve(tag).await {
-            Err(StoreError::Invalid(_) | StoreError::Damaged { .. } | StoreError::Contended(_)) => None,
+            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
             was => Some(was?),
         };
         let change = Pointer::of(tag, self).point(Wish::To(None), async { Ok(()) }).await?;

@@ -38,7 +38,7 @@ pub struct OldHead {
     pub number: Option<u64>,
     /// The hash of its note's first line, if it is closed. Each differs, so no later note hides a write between the two.
     note: Option<u64>,
-    written_unix_nanos: Option<u64>,
+    pub written_unix_nanos: Option<u64>,
 }
 
 impl<'a> OldTag<'a> {
@@ -63,12 +63,6 @@ impl<'a> OldTag<'a> {
     /// Changes whenever the head does. It is 0 while that says nothing, as when a web server has a page for what it lacks.
     pub async fn fingerprint(&self) -> Result<u64, StoreError> {
         Ok(self.sound_head().await?.map_or(0, |(head, _)| head.fingerprint()))
-    }
-
-    /// Unless it is damaged, or has changed since it had this fingerprint.
-    pub async fn head_as_of(&self, fingerprint: Option<u64>) -> Result<Option<OldHead>, StoreError> {
-        let head = self.sound_head().await?.map(|it| it.0);
-        Ok(head.filter(|head| fingerprint.is_none_or(|it| it == head.fingerprint())))
     }
 
     /// The number of its last move that can be decoded.
@@ -175,7 +169,7 @@ impl OldHead {
         })
     }
 
-    fn fingerprint(self) -> u64 {
+    pub fn fingerprint(self) -> u64 {
         hash(&encode(&self.digest, self.number.into_iter().chain(self.note)))
     }
 }

@@ -109,8 +109,18 @@ impl<'a> Pointer<'a> {
             }
             _ => Err(error),
         };
+        let old = self.old.head().await;
+        let old =
+            if let Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) = old { None } else { old? };
+        let mut later_time = 0;
         let walk = self.series.walk_back(top, on_damage, |Move { number, value: it, .. }, time| {
-            first_replaced = Some(it.replaces);
+            // An earlier release has moved the tag between this move and the next.
+            if let Some(old) = old.filter(|old| first_replaced == Some(old.fingerprint()))
+                && it.replaces != old.fingerprint()
+            {
+                note(old.digest, old.written_unix_nanos.unwrap_or(later_time))?;
+            }
+            (first_replaced, later_time) = (Some(it.replaces), time);
             if number >= undone && !to_show {
                 return ControlFlow::Continue(());
             }
@@ -120,7 +130,7 @@ impl<'a> Pointer<'a> {
             note(it.digest, time)
         });
         if walk.await?.is_continue()
-            && let Some(head) = self.old.head_as_of(first_replaced).await?
+            && let Some(head) = old.filter(|old| first_replaced.is_none_or(|it| it == old.fingerprint()))
         {
             if head.number.is_none() {
                 _ = note(head.digest, self.old.time_of(head).await?);

@@ -110,8 +110,22 @@ async fn carry_out(store: &Store, models: &[ModelRef], command: Command) -> Answ
     }
 }
 
-/// Lets the commands take turns, a few requests at a time.
-async fn race(random: &mut fastrand::Rng, gateways: &[Gateway], models: &[ModelRef]) -> Vec<Call> {
+/// Whether readers may have stopped waiting for two rivals, of whom one can still land.
+fn is_stalled(root: &Path) -> bool {
+    let file = |part: String| root.join(format!(".chainload/tags/m@prod@moves@{part}"));
+    let last = (1..999).rfind(|number| file(number.to_string()).exists()).unwrap();
+    let fenced = file(format!("{last}.fenced")).metadata().map(|it| it.modified().unwrap());
+    fenced.is_ok_and(|it| it.elapsed().unwrap_or_default() > Duration::from_secs(4))
+}
+
+/// Lets the commands take turns, a few requests at a time. What a lookup says after it has stopped waiting is left out.
+async fn race(
+    random: &mut fastrand::Rng,
+    gateways: &[Gateway],
+    models: &[ModelRef],
+    root: &Path,
+) -> Vec<Call> {
+    let mut last_stall = None;
     let mut running = Vec::<(&Gateway, Command, usize, LocalBoxFuture<Answer>)>::new();
     let (mut calls, mut unused, mut lost) = (Vec::new(), gateways.iter(), Vec::<&Gateway>::new());
     for time in 0.. {
@@ -154,7 +168,10 @@ async fn race(random: &mut fastrand::Rng, gateways: &[Gateway], models: &[ModelR
         if answer.is_none() && random.u8(..25) == 0 {
             answer = Some(Answer::Unknown);
         }
+        last_stall = is_stalled(root).then_some(time).or(last_stall);
         if let Some(answer) = answer {
+            let is_excused = *command == Command::Resolve && last_stall >= Some(*began);
+            let answer = if is_excused { Answer::Failed } else { answer };
             lost.push(gateway);
             calls.push(Call { command: *command, answer, began: *began, ended: time });
             drop(running.swap_remove(at));
@@ -179,7 +196,7 @@ async fn play(seed: u64) {
     for _ in 0..COMMANDS {
         gateways.push(bucket.gateway().await);
     }
-    let mut calls = race(&mut fastrand::Rng::with_seed(seed), &gateways, &models).await;
+    let mut calls = race(&mut fastrand::Rng::with_seed(seed), &gateways, &models, root).await;
 
     // A last command always works, and whatever lands after it changes nothing.
     let (command, began) = (Command::Tag(seed as usize % PUBLISHED_STEPS), usize::MAX - 1);

@@ -1,0 +1,14 @@
+# B108. A manifest stays more open than its files
+Status: fixed
+
+**Found by** a review of 0.4.0, by a model.
+
+**How it showed.** An earlier release wrote the manifest of a private model for all to read, or the files were closed afterwards. Publishing again left it so.
+
+**Cause.** An entry kept all its readers, since they might load the version from another place.
+
+**Fix.** `publish` looks at every place of that digest, under any name. If none is as open as the manifest, it closes that, the records, the notes and the attributes, to the readers of those places. A place that it cannot judge keeps them as they are.
+
+**Test.** `python/tests/sources/test_private_uploads.py::test_publishing_again_closes_what_is_more_open_than_any_place`.
+
+**Cost.** A private model that was published with `--manifests-guarded` needs the flag each time. A manifest stays open until its version is published again.
