@@ -322,6 +322,12 @@ def test_no_call_fails_though_its_watcher_and_the_agent_are_killed_with_the_gate
                 os.kill(pid, blow)
     cluster.agents[0].start()
     assert (reader.stdout.readline(), reader.wait()) == ("", -signal.SIGKILL)
+    # The agent may be starting another gate, which would be mounted after the clean-up has unmounted.
+    (agent := cluster.agents[0].process).send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, agent.pid, os.WSTOPPED)
+    helpers = " ".join(it.read_text() for it in Path(f"/proc/{agent.pid}/task").glob("*/children")).split()
+    cluster.agents[0].kill()
+    wait_until(lambda: not any(os.path.exists(f"/proc/{it}/exe") for it in helpers))
 
 
 def test_one_that_cannot_hold_the_device_is_refused_a_spread_version(cluster, gates):
