@@ -35,9 +35,10 @@ Its own are then deleted, so that they cannot come back. Another name's are left
 | | The higher count of writes wins | A restored copy that starts before the disk is mounted is written, and overtakes the true one. |
 | | The later last command wins, and then the count | Chosen. |
 | A list that was begun apart | The newer wins | One start without `--state-dir` leaves an empty, newer list. |
-| | It replaces only one that has had no command | Chosen. If the loser had pins, the tiers' stamps still say so. |
+| | It replaces only one that has had no command | Our first rule. A state folder that was mounted late lost to a blank list that had replayed one old eviction ([F127](bugs/F127-one-state-bred-five-bugs.md)). |
+| | Also if it is the older and turns up in the state folder, or a tier's stamp speaks for it | Chosen. The pins that were confirmed meanwhile are given again. |
 | Whose a spare is | An `owner` file in each place | A rename would need a step for each. |
-| | Its name is a hash of the owner | Chosen. Nothing is guessed: a spare under another name is never read. |
+| | Its name is a hash of the owner | Chosen. Another name's is read only once the operator has deleted that place's `owner`. |
 | The disk tier's spare | Inside the tier's folder | It would count against the cap. |
 | | `state` under `--disk-dir` | Chosen. That and the default folder are where 0.4.0 may have had its list, so the migration is the same code. |
 | A spare that fails or hangs | Fail the command | A bad cache disk would stop every `pin`. |

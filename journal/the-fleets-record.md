@@ -62,9 +62,10 @@ A restore from a backup leaves a record in place, so it is still doubted only by
 | --- | --- |
 | Follow whatever any agent resolves | A mirror that lags rolls the fleet back every few seconds. |
 | Follow what most stores resolve | It needs a vote among domains, and two stores tie. |
-| **A store may move the tag anywhere once it has been where the fleet is** | Chosen. An agent knows that by having seen it. One that has not needs a higher move, in a store that has the fleet's version. |
+| A store may move the tag anywhere once it has been where the fleet is | Our first rule. One stale answer from behind a balancer took the whole fleet back. |
+| **The same, but not to a move with a lower number** | Chosen. An agent that has not seen its store agree needs a higher move, and the fleet's version in that store. |
 
-An agent that may not follow says so in `status`. That is left for a store which goes back while no agent that reads it is running.
+An agent that may not follow says so in `status`. A restored store and a replica that lags give the same answers, so there `apply` decides, until the store's moves have caught up.
 
 ## What no design can know
 

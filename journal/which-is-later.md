@@ -45,7 +45,8 @@ The price is that wrong clocks matter for absent nodes.
 | | Trust a node that thinks itself in touch | A paused or newly cut-off one does. |
 | | The act is unsettled until the registry has next been read, and keeping wins over all that is found then | Chosen. A load does not wait for that read. |
 | A command that is recorded during that read | It loses | `run` and then `evict --fleet` would fail now and then. |
-| | The asked agent gives it again for those nodes | Chosen. It does so only while its client is still there. |
+| | The asked agent records it again for those nodes | Our first rule. It also came after later fleet commands, and reached namesakes ([F128](bugs/F128-replaying-bred-four-bugs.md)). |
+| | The asked agent asks again, and the node takes up the same order | Chosen. It asks only while its client is there, and the node yields only if nothing else has happened to the version. |
 | A missed eviction under a lease | Refuse, as a present node does | The operator was told that it would obey, and nobody hears the refusal. |
 | | Wait, and let any later load call it off | Chosen. We had feared that a restarting server keeps a withdrawn version, but a present node does too. |
 | A missed eviction, and then a pin | Evict, and have nothing to pin | |

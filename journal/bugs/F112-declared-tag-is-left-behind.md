@@ -9,4 +9,4 @@ Status: fixed
 
 **Fix.** It goes by what the tag [resolves to](../the-fleets-record.md#following-a-tag), and reads no history. `status` names a tag that cannot be followed.
 
-**Test.** `a_declared_tag_is_followed_through_a_restore_of_the_store_and_status_says_if_it_cannot_be`, and `a_declared_tag_is_followed_whatever_the_stores_numbers_do`.
+**Test.** `status_says_when_a_declared_tag_has_gone_back_and_its_next_move_is_followed`, and `a_declared_tag_is_followed_wherever_it_goes_but_to_an_earlier_move`.

@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** It was taken for displaced by a reader.
 
-**Fix.** An eviction ends that attempt, as it ends any other.
+**Fix.** An eviction ends the version's earlier rollouts on that node, declared or not, and through a restart.
 
 **Test.** `a_declared_model_is_tried_again_once_the_store_is_whole_and_stays_evicted_once_it_is`.

@@ -129,6 +129,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         _ = interrupt.recv() => {}
     }
     agent.cache.sentinel().stand_down();
+    agent.commander.orders.marks.save_before_exit().await;
     // Readers outlive their agent, so what they hold is in use now.
     uses.note_held();
     tokio::join!(

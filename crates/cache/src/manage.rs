@@ -120,7 +120,7 @@ impl Manager {
 
     /// What the agent has kept with the pins under this name.
     pub fn note(&self, name: &str) -> Option<String> {
-        self.pins.view.lock().list.notes.get(name).cloned()
+        self.pins.view.lock().list.note(name).cloned()
     }
 
     /// It lasts just as the pins do. Blocks, but not for long.

@@ -4,7 +4,10 @@
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -46,6 +49,8 @@ pub struct Keeper {
     changes: watch::Sender<u64>,
     /// How many of the changes the state folder has, or has failed to take.
     saved: watch::Sender<u64>,
+    /// This agent has not had the record before, and has yet to look for what an earlier release has left.
+    is_new: AtomicBool,
 }
 
 struct State {
@@ -67,11 +72,12 @@ impl Keeper {
     ) -> Self {
         let earlier = || serde_json::from_str::<EarlierMemory>(&state_dir?.get(EARLIER_FILE)?).ok();
         let found = shelf.as_ref().and_then(|it| it.get(FILE)).or_else(|| state_dir?.get(FILE));
+        let is_new = (found.is_none() && !driver.addresses().is_empty()).into();
         let found = found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode(&it));
         let replica = Replica::recall(&driver.addresses(), &security.seals(b""), found);
         let state = State { replica, counted: Instant::now(), heard: String::new(), stored: None }.into();
         let (wishes, changes, saved) = Default::default();
-        Self { driver, security, shelf, state, wishes, changes, saved }
+        Self { driver, security, shelf, state, wishes, changes, saved, is_new }
     }
 
     pub fn fleet(&self) -> Option<FleetId> {
@@ -99,7 +105,7 @@ impl Keeper {
         let text = self.driver.read().await?.text;
         self.hear(&text);
         // There may be an earlier release's to take over, or a loss to note.
-        if self.fleet().is_none() || text.is_empty() {
+        if self.must_look_back() || text.is_empty() {
             self.edit(|_| ()).await?;
         }
         Ok(self.state().replica.record().wishes())
@@ -116,17 +122,17 @@ impl Keeper {
                 ));
             }
             let earlier =
-                if self.fleet().is_none() { Some(self.driver.earlier_rollouts().await?) } else { None };
+                if self.must_look_back() { Some(self.driver.earlier_rollouts().await?) } else { None };
             let mut record = self.state().replica.proposal(date(), fastrand::u32(..));
-            match earlier {
-                Some(earlier) => record.merge(&earlier),
-                None if stored.text.is_empty() => record.note_emptying(date()),
-                None => {}
+            earlier.iter().for_each(|it| record.take_over(it));
+            if stored.text.is_empty() && self.fleet().is_some() {
+                record.note_emptying(date());
             }
             let mut edit = record.begin_edit(date());
             let outcome = plan(&mut edit);
             record.apply(&edit);
             if found.is_some_and(|it| !record.is_ahead_of(&it)) {
+                self.is_new.store(false, Relaxed);
                 return Ok(outcome);
             }
             let text = seal::close(&record, &stored.text, &self.security);
@@ -151,6 +157,7 @@ impl Keeper {
                     }
                 }
             }
+            self.is_new.store(false, Relaxed);
             self.remember().await;
             return Ok(outcome);
         }
@@ -196,6 +203,10 @@ impl Keeper {
         state
     }
 
+    fn must_look_back(&self) -> bool {
+        self.fleet().is_none() || self.is_new.load(Relaxed) && self.with_record(Record::is_unused)
+    }
+
     fn is_behind(&self) -> bool {
         let state = self.state();
         let is_current = |(stored, seals): &(Record, _)| {
@@ -230,7 +241,9 @@ impl Keeper {
                 }
                 sleep(MOST_REST.mul_f64(fastrand::f64())).await;
             }
-            if self.is_behind()
+            // In a crowd another has looked.
+            if (self.is_behind()
+                || self.must_look_back() && self.fleet().is_some() && !reporter.is_fleet_large())
                 && reporter.is_current()
                 && let Err(error) = self.edit(|_| ()).await
             {

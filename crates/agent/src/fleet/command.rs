@@ -10,7 +10,7 @@ use chainload_client::{
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 use chainload_wire::Security;
-use futures::{Stream, StreamExt, future::OptionFuture, stream};
+use futures::{Stream, StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{
@@ -27,8 +27,6 @@ use crate::{
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cache gives a slow disk 15 s to let go of a version.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
-/// For a node on which something was done just as the command was recorded.
-const MOST_REPEATS: usize = 3;
 
 #[derive(Clone)]
 pub struct Commander {
@@ -59,31 +57,16 @@ impl Commander {
         if let Some(report) = self.if_all_refuse(action, model, targets).await {
             return Ok(report);
         }
-        let record = async |targets: &Targets| {
-            wanted::edit(&self.registry, |edit| wanted::order(edit, verb, model, targets)).await
-        };
-        let number = record(targets).await.map_err(|error| {
-            let cause = format_args!("fleet commands need the registry, but {error}");
-            crate::refusal(&self.me, crate::kind_of(&error), model, cause)
-        })?;
+        let number = wanted::edit(&self.registry, |edit| wanted::order(edit, verb, model, targets))
+            .await
+            .map_err(|error| {
+                let cause = format_args!("fleet commands need the registry, but {error}");
+                crate::refusal(&self.me, crate::kind_of(&error), model, cause)
+            })?;
         // Whoever joins after this listing finds the order in the record.
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
-        let mut outcomes: Vec<_> = self.ask_all(&fleet.members, action, model, number).collect().await;
-        // Its client is still there, so the command is no earlier than what overtook it.
-        for _ in 0..MOST_REPEATS {
-            let is_overtaken = |it: &(Member, Outcome)| it.1 == Outcome::Failed(OVERTAKEN.into());
-            let members =
-                Vec::from_iter(outcomes.iter().filter(|it| is_overtaken(it)).map(|it| it.0.clone()));
-            let nodes = Vec::from_iter(members.iter().map(|it| it.node.clone()));
-            let again = Targets { domains: Vec::new(), nodes, ..targets.clone() };
-            let Some(Ok(number)) = OptionFuture::from((!members.is_empty()).then(|| record(&again))).await
-            else {
-                break;
-            };
-            outcomes.retain(|it| !is_overtaken(it));
-            outcomes.extend(self.ask_all(&members, action, model, number).collect::<Vec<_>>().await);
-        }
+        let outcomes: Vec<_> = self.ask_all(&fleet.members, action, model, number).collect().await;
         let has_rollouts =
             verb == Verb::Evict && fleet.rollouts.iter().any(|it| it.model.digest == model.digest);
         if has_rollouts && fleet.doubt.is_none() && outcomes.iter().all(|it| it.1.is_obeyed(action)) {
@@ -105,7 +88,7 @@ impl Commander {
             _ => matches!(outcome, Outcome::Leased | Outcome::Pinned),
         };
         // This node's word usually spares the rest the question.
-        if targets.include(&self.me) && !refuses(&self.orders.outcome_of(trial, model, 0).await) {
+        if targets.include(&self.me) && !refuses(&self.orders.outcome_of(trial, model, 0, false).await) {
             return None;
         }
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
@@ -134,18 +117,29 @@ impl Commander {
         number: u64,
     ) -> impl Stream<Item = (Member, Outcome)> + Unpin {
         let questions = stream::iter(members.to_vec()).map(move |member| async move {
-            let outcome = self.ask(&member, action, model, number).await;
+            let mut outcome = self.ask(&member, action, model, number, false).await;
+            if outcome == Some(Outcome::Failed(OVERTAKEN.into())) {
+                outcome = self.ask(&member, action, model, number, true).await;
+            }
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         questions.buffer_unordered(MAX_QUESTIONS_AT_ONCE)
     }
 
-    async fn ask(&self, member: &Member, action: Action, model: &ModelRef, number: u64) -> Option<Outcome> {
+    async fn ask(
+        &self,
+        member: &Member,
+        action: Action,
+        model: &ModelRef,
+        number: u64,
+        insists: bool,
+    ) -> Option<Outcome> {
         if *member == self.me {
-            return Some(self.orders.outcome_of(action, model, number).await);
+            return Some(self.orders.outcome_of(action, model, number, insists).await);
         }
         let Member { node, domain, addr, .. } = member.clone();
-        let question = Question::Command { number, action, model: model.clone(), node, domain }.encode();
+        let question =
+            Question::Command { number, action, model: model.clone(), node, domain }.encode_with(&insists);
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
         let answer = match call().await {
             Ok(Ok(answer)) => answer,

@@ -120,6 +120,13 @@ impl Marks {
         tokio::join!(settle, save);
     }
 
+    pub async fn save_before_exit(&self) {
+        if self.registry.is_connected() {
+            _ = timeout(BEFORE_A_WRITE, self.settle()).await;
+        }
+        _ = timeout(BETWEEN_TRIES, self.save()).await;
+    }
+
     /// Returns whether the acts so far are settled. The record takes a copy of the commands among them, if it can.
     pub async fn settle(&self) -> bool {
         let _turn = self.settling.lock().await;

@@ -12,7 +12,7 @@ use chainload_client::command::Outcome;
 use chainload_relay::Relay;
 use futures::FutureExt;
 
-use self::question::Question;
+use self::question::{INSISTS, Question};
 pub use self::{command::Commander, orders::Orders, status::Surveyor};
 
 pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
@@ -29,7 +29,7 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                 Question::Command { number, action, model, node, domain } => {
                     let outcome = match commander.objection(&node, &domain) {
                         Some(why) => Outcome::Failed(why),
-                        None => commander.orders.outcome_of(action, &model, number).await,
+                        None => commander.orders.outcome_of(action, &model, number, rest == INSISTS).await,
                     };
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }

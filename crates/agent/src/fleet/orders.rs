@@ -184,7 +184,8 @@ impl Orders {
     }
 
     /// What has come of the order with this number, or of a later one like it. With 0, what would.
-    pub async fn outcome_of(&self, action: Action, model: &ModelRef, number: u64) -> Outcome {
+    /// A command that `insists` was still running after the local act that did not see it, and so comes after that.
+    pub async fn outcome_of(&self, action: Action, model: &ModelRef, number: u64, insists: bool) -> Outcome {
         if action == Action::EvictDryRun {
             return self.act(action, model).await;
         } else if number == 0 {
@@ -204,6 +205,9 @@ impl Orders {
             _ = timeout(TIMEOUT, self.registry.read_wishes()).await;
         }
         _ = tokio::join!(self.registry.remember(), timeout(TIMEOUT, self.marks.settle()));
+        if insists && find(&Wanted::of(&self.registry.known_wishes())).is_some_and(|it| it.number == number) {
+            self.marks.change(|it| it.reopen(model.digest, action, number));
+        }
         let Some((order, look)) = self.catch_up().await.and_then(|look| Some((find(&look.wanted)?, look)))
         else {
             return Outcome::Unsure("its registry is out of reach, or has no such order for it".into());
@@ -229,6 +233,9 @@ impl Orders {
                     .filter(|it| *it != Outcome::Done)
                     .unwrap_or(Outcome::Pinned)
             }
+            None if action == Action::Evict && look.copies.get(&model.digest).is_some_and(|it| it.leased) => {
+                Outcome::Leased
+            }
             None => return Outcome::Failed(OVERTAKEN.into()),
         };
         match outcome {
@@ -244,21 +251,25 @@ impl Orders {
         let is_in_touch = self.registry.is_connected()
             && (action != Action::Unpin || timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await.is_ok());
         _ = timeout(TIMEOUT, self.catch_up()).await;
-        let verb = match action {
-            Action::Pin => Verb::Pin,
-            Action::Unpin => Verb::Unpin,
-            _ => return self.manager.manage(action, model).await,
-        };
-        let turn = self.turn(action, model).await;
+        let (turn, heard) = (self.turn(action, model).await, self.registry.highest_number());
         let outcome = self.manager.manage(action, model).await?;
-        self.marks.note_command(verb, model);
+        match action {
+            Action::Pin => self.marks.note_command(Verb::Pin, model),
+            Action::Unpin => self.marks.note_command(Verb::Unpin, model),
+            Action::Evict => self.marks.change(|it| it.handle_local_eviction(model.digest, heard)),
+            _ => return Ok(outcome),
+        }
         drop(turn);
         if is_in_touch {
             _ = timeout(LOCAL_TIMEOUT, self.marks.settle()).await;
         }
-        let cause = "it is done, but after a restart an earlier fleet command may undo it; repeat it";
-        let unsure = || crate::refusal(&self.me.member, RefusalKind::OutcomeUnknown, model, cause);
-        self.marks.save().await.then_some(outcome).ok_or_else(unsure)
+        // The others may be the only way to free a full disk, and without their marks the node only keeps too much.
+        if !self.marks.save().await && action == Action::Pin {
+            let cause = "it is done, but after a restart an earlier fleet command may undo it; repeat it";
+            return Err(crate::refusal(&self.me.member, RefusalKind::OutcomeUnknown, model, cause));
+        }
+        _ = timeout(TIMEOUT, self.catch_up()).await;
+        Ok(outcome)
     }
 
     async fn carry_out(&self, duty: &Duty, is_told: bool) {
@@ -290,7 +301,8 @@ impl Orders {
     }
 
     async fn turn(&self, action: Action, model: &ModelRef) -> Turn {
-        let subject = if action == Action::Evict { Subject::Copy } else { Subject::Pin };
+        let subject =
+            if matches!(action, Action::Evict | Action::EvictDryRun) { Subject::Copy } else { Subject::Pin };
         self.turns.next_turn(subject(model.digest), Wish::Keep).await
     }
 

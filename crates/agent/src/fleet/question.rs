@@ -11,6 +11,9 @@ pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
 /// An honest one has about a kilobyte. Its list takes five times the room once it is decoded.
 const MAX_BYTES: usize = 64 << 10;
 
+/// Follows a `Command` that is asked again, with its client still there, after the node has said that it was overtaken.
+pub const INSISTS: &[u8] = b"true";
+
 /// What one agent may ask of another.
 #[derive(Serialize, Deserialize)]
 pub enum Question {

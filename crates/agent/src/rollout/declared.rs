@@ -26,8 +26,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_secs(7);
 const SENIOR_READERS: usize = 2;
 const TAGS_AT_ONCE: usize = 32;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
-const IS_ELSEWHERE: &str = "the fleet follows a later move of it, or one in another store; use another node, or if the \
-                            store has been restored or replaced, first apply a file without it";
+const IS_ELSEWHERE: &str = "the fleet follows a later move of it, or one in another store";
 
 impl Rollouts {
     /// Changes nothing unless storage confirms every version.
@@ -56,9 +55,9 @@ impl Rollouts {
         }
         let declared = wanted::edit(&self.registry, |edit| wanted::declare(edit, &rollouts, &tags)).await;
         let declared = declared.map_err(no_registry)?.map_err(|tag| {
-            Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {IS_ELSEWHERE}", self.me.node))
+            Refusal::new(RefusalKind::Failed, format_args!("{tag} on {}: {IS_ELSEWHERE}; use another node, or if the store has been restored or replaced, first apply a file without it", self.me.node))
         })?;
-        self.agreed.lock().extend(tags.into_iter().map(|(name, seen)| (name, seen.now)));
+        self.agreed.lock().extend(tags.into_iter().map(|(name, seen)| (name, seen.into_agreement())));
         Ok(declared)
     }
 
@@ -95,14 +94,14 @@ impl Rollouts {
         let seen = self.look_at(tag, wishes).await?;
         anyhow::ensure!(
             seen.may_follow(&fleets),
-            "it is {} here, but {IS_ELSEWHERE}",
+            "it is {} here, but {IS_ELSEWHERE}; if the store was restored, `chainload apply` again",
             seen.now.model.short()
         );
         if seen.is_news(&fleets) {
             wanted::edit(&self.registry, |edit| move_tag(edit, tag, &seen)).await?;
             info!(%tag, model = %seen.now.model.short(), "a declared tag has moved");
         }
-        self.agreed.lock().insert(tag.into(), seen.now);
+        self.agreed.lock().insert(tag.into(), seen.into_agreement());
         Ok(())
     }
 

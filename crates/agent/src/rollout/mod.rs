@@ -156,15 +156,11 @@ impl Rollouts {
             it.rollout.model.digest == digest && it.heard < given && !self.wants_a_pin(&it.rollout)
         };
         for ours in self.ours.lock().iter().filter(ends) {
-            let is_declared = ours.rollout.declared.is_some();
-            let cause = match is_declared {
-                true => "it was evicted; apply its file again",
-                false => "it was evicted before it was staged; prefetch it again",
-            };
+            let cause = "it was evicted before it was staged; prefetch it again";
             let evicted = crate::refusal(&self.me, RefusalKind::Failed, &ours.rollout.model, cause);
             let mut state = ours.state.lock();
             // A declared one would seem displaced, and come back.
-            state.outcome.take_if(|_| is_declared);
+            state.outcome.take_if(|_| ours.rollout.declared.is_some());
             state.outcome.get_or_insert(Err(evicted));
             state.retry = None;
         }
@@ -227,7 +223,7 @@ impl Rollouts {
             states.filter(|it| it.awaits_the_disk).for_each(|mut it| *it = State::default());
         }
         for it in ours.iter().filter(|it| it.is_withdrawn.load(Relaxed)) {
-            let cause = "it was withdrawn by a later `evict`; prefetch it again";
+            let cause = "it has been evicted since, and so withdrawn; prefetch or apply it again";
             let withdrawn = crate::refusal(&self.me, RefusalKind::Failed, &it.rollout.model, cause);
             *it.state.lock() = State { outcome: Some(Err(withdrawn)), ..State::default() };
         }

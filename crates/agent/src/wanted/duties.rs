@@ -73,6 +73,8 @@ struct Done {
     /// The last eviction that was refused, and the last that was not. That one ends the rollouts before it.
     refused: u64,
     evicted: u64,
+    /// A local `evict` has ended the rollouts below this.
+    evicted_here: u64,
     /// Up to this number there may be an unpin or an eviction that is due, and that the record no longer has.
     missed: u64,
     is_pinned_by_order: bool,
@@ -136,6 +138,11 @@ impl Obeyed {
         duties.evictions.sort_by_key(|it| std::cmp::Reverse(it.number));
         for rollout in rollouts {
             let is_ended = ended_below.get(&rollout.model.digest).is_some_and(|it| rollout.number < *it);
+            let is_ended = is_ended
+                || self
+                    .versions
+                    .get(&rollout.model.digest)
+                    .is_some_and(|it| rollout.number < it.evicted_here);
             duties.rollouts.push((rollout.clone(), is_ended && !(rollout.pin && me.trusts_the_record)));
         }
 
@@ -198,6 +205,11 @@ impl Obeyed {
         }
     }
 
+    /// A local `evict` has succeeded, which began when the record's numbers had reached `heard`.
+    pub fn handle_local_eviction(&mut self, digest: Digest, heard: u64) {
+        self.versions.entry(digest).or_default().evicted_here = heard.saturating_add(1);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty()
     }
@@ -229,6 +241,14 @@ impl Obeyed {
                 done.copy = done.copy.max(heard);
             }
         }
+    }
+
+    /// Makes the version's last order due again, if it lost only because a local act did not see it.
+    pub fn reopen(&mut self, digest: Digest, action: Action, number: u64) {
+        let Some(done) = self.versions.get_mut(&digest).filter(|it| it.is_disputed) else { return };
+        let mark = if action == Action::Evict { &mut done.copy } else { &mut done.pin };
+        *mark = number.saturating_sub(1).min(*mark);
+        done.evicted = if done.evicted == number { 0 } else { done.evicted };
     }
 
     pub fn disputed(&self) -> impl Iterator<Item = Digest> {

@@ -154,9 +154,17 @@ pub fn make_room(edit: &mut Edit) {
             pin.verb == Verb::Pin
                 && !others.iter().filter(ends).any(|it| it.number > pin.number && it.reaches(&pin.targets))
         };
-        // One that holds back an earlier pin or rollout is needed for as long as that lasts.
+        let repeats = |it: &&Order| {
+            (it.verb, &it.model) == (order.verb, &order.model)
+                && it.number > order.number
+                && it.reaches(&order.targets)
+        };
+        // One that holds back an earlier pin or rollout is needed for as long as that lasts, or until it is repeated.
         let is_needed = match order.verb {
             Verb::Pin => stands(order),
+            _ if others.iter().any(|it| repeats(it) && it.declared_on.len() <= order.declared_on.len()) => {
+                false
+            }
             Verb::Unpin => others.iter().any(|it| it.number < order.number && stands(it)),
             _ => rollouts.iter().any(|it| it.model.digest == order.model.digest && it.number < order.number),
         };

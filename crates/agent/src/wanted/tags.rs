@@ -1,7 +1,7 @@
 //! Which version the fleet takes a declared tag for. No I/O.
 //!
 //! Agents may read mirrors that lag, or another store altogether. So a store moves the fleet's tag only if it has been
-//! where the fleet is. Then it may go anywhere, even back, as a restored one does.
+//! where the fleet is. An answer from an earlier move may be a restore or a stale replica, so only `apply` follows it.
 
 use chainload_client::{ModelRef, status::Rollout};
 use chainload_registry::{Edit, Wishes};
@@ -46,11 +46,25 @@ impl Sighting {
         self.now.model == fleets.model || self.is_news(fleets)
     }
 
+    /// What to keep as `before`, once the fleet follows this version.
+    pub fn into_agreement(self) -> Resolved {
+        self.before
+            .filter(|it| it.model == self.now.model && it.in_store > self.now.in_store)
+            .unwrap_or(self.now)
+    }
+
+    pub fn may_declare(&self, fleets: &Resolved) -> bool {
+        self.may_follow(fleets) || self.has_agreed(fleets)
+    }
+
     pub fn is_news(&self, fleets: &Resolved) -> bool {
         let has_it = self.now.model == fleets.model || self.has.as_ref() == Some(&fleets.model);
-        let has_agreed =
-            self.before.as_ref().is_some_and(|it| it.model == fleets.model && it.in_store >= fleets.in_store);
-        has_agreed && self.now != *fleets || has_it && self.now.in_store > fleets.in_store
+        self.has_agreed(fleets) && self.now != *fleets && self.now.in_store >= fleets.in_store
+            || has_it && self.now.in_store > fleets.in_store
+    }
+
+    fn has_agreed(&self, fleets: &Resolved) -> bool {
+        self.before.as_ref().is_some_and(|it| it.model == fleets.model && it.in_store >= fleets.in_store)
     }
 }
 

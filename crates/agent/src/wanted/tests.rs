@@ -228,6 +228,34 @@ fn spent_orders_make_room_but_not_one_that_holds_back_a_pin_or_a_rollout() {
 }
 
 #[test]
+fn repeats_above_a_rollout_or_a_pin_make_room_too() {
+    for verb in [Verb::Evict, Verb::Unpin] {
+        let mut record = Record::default();
+        record.edit(|it| _ = start(it, &rollout(0, 0), Duration::MAX, true));
+        record.order(Verb::Pin, 0, 0);
+        let groups = [0, 1].map(|it| Targets { nodes: vec![it.to_string().repeat(40_000)], ..targets(0) });
+        groups.iter().cycle().take(40).for_each(|to| record.edit(|it| _ = order(it, verb, &model(0), to)));
+        assert!(json!(record.wishes).to_string().len() < 950_000);
+    }
+}
+
+#[test]
+fn a_command_that_insists_comes_after_the_load_that_did_not_see_it_but_not_after_the_next() {
+    for loads_again in [false, true] {
+        let mut record = Record::default();
+        let mut node = Machine::with([], &mut record);
+        node.act(None, 0);
+        record.order(Verb::Evict, 0, 0);
+        let number = record.number;
+        node.catch_up(&mut record, Some(number));
+        loads_again.then(|| node.act(None, 0));
+        node.obeyed.reopen(model(0).digest, Action::Evict, number);
+        node.catch_up(&mut record, Some(number));
+        assert_eq!(node.cached.contains(&0), loads_again);
+    }
+}
+
+#[test]
 fn what_0_4_0_had_obeyed_stays_over() {
     let mut record = Record::default();
     [Verb::Evict, Verb::Unpin].into_iter().for_each(|verb| (0..2).for_each(|it| record.order(verb, it, 0)));
@@ -266,7 +294,7 @@ fn look(
     let seen = Sighting { now, before: agreed.clone(), has };
     record.edit(|it| move_tag(it, "m:prod", &seen));
     if seen.may_follow(&fleets) {
-        *agreed = Some(seen.now);
+        *agreed = Some(seen.into_agreement());
     }
     let rollouts = record.wanted().rollouts;
     assert_eq!(rollouts[0].model, model(9), "it has left its place in the file");
@@ -289,12 +317,12 @@ fn declared(now: Resolved) -> Record {
 
 proptest! {
     #[test]
-    fn a_declared_tag_is_followed_whatever_the_stores_numbers_do(moves in vec((0..3u64, 0..3u8), 1..10)) {
+    fn a_declared_tag_is_followed_wherever_it_goes_but_to_an_earlier_move(moves in vec((0..3u64, 0..3u8), 1..10)) {
         let first = Resolved { in_store: moves[0].0, model: model(moves[0].1) };
         let (mut record, mut agreed, mut last) = (declared(first.clone()), Some(first), moves[0]);
         for now in moves {
-            prop_assert_eq!(look(&mut record, &mut agreed, now, false), model(now.1), "after {:?}", last);
-            last = now;
+            last = if now.0 < last.0 { last } else { now };
+            prop_assert_eq!(look(&mut record, &mut agreed, now, false), model(last.1));
         }
     }
 

@@ -5,17 +5,21 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
 use chainload_model::Digest;
+use rustix::fs::{AtFlags, Mode, OFlags, openat, renameat, statat};
 
-use super::{Trouble, list::List};
+use super::{
+    Trouble,
+    list::{List, OBEYED},
+};
 use crate::tiers::root::{require_own, sync_with_those_above};
 
-/// 0.4.0 kept this note in a file of its own, beside the list.
-const OBEYED: &str = "obeyed";
+/// Before the checksum. 0.4.0 takes such a file for damaged, and so changes no pin, where it would obey old orders again.
+const FORMAT: &[u8] = b"2 ";
 
 /// One that is missing is blank, and one that is damaged is `InvalidData`.
 pub(super) fn read(path: &Path) -> io::Result<List> {
@@ -30,42 +34,54 @@ pub(super) fn read_bytes(path: &Path) -> io::Result<Option<Vec<u8>>> {
 }
 
 pub(super) fn decode(path: &Path, bytes: &[u8]) -> io::Result<List> {
+    let bytes = bytes.strip_prefix(FORMAT).unwrap_or(bytes);
     let json = bytes.splitn(2, |&it| it == b'\n').nth(1).filter(|json| with_checksum(json) == bytes);
     let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
     let mut list: List = json.and_then(|json| serde_json::from_slice(json).ok()).ok_or_else(damaged)?;
-    if list.number == 0 {
-        list.notes.extend(fs::read_to_string(path.with_file_name(OBEYED)).map(|it| (OBEYED.into(), it)));
+    if !list.notes.contains_key(OBEYED) {
+        list.old_obeyed = fs::read_to_string(path.with_file_name(OBEYED)).ok();
     }
     Ok(list)
 }
 
 pub(super) fn encode(list: &List) -> Vec<u8> {
-    with_checksum(&serde_json::to_vec(list).expect("it is plain data"))
+    [FORMAT, &with_checksum(&serde_json::to_vec(list).expect("it is plain data"))].concat()
 }
 
-pub(super) fn write(path: &Path, bytes: &[u8]) -> Result<(), Trouble> {
-    let folder = chainload_paths::make_dirs(folder_of(path))?;
-    require_own(&folder)?;
-    let mut file = open_draft(path)?;
+/// Tells a folder from one that is mounted over it.
+pub(super) type FolderId = Option<(u64, u64)>;
+
+pub(super) fn folder_id(path: &Path) -> FolderId {
+    fs::metadata(folder_of(path)).ok().map(|it| (it.dev(), it.ino()))
+}
+
+/// Only in the folder that was `read`, since one that has been mounted meanwhile may have a newer list.
+/// With `keeps_room` the next write needs none, since `unpin` may be the only way to free a full disk.
+pub(super) fn write(path: &Path, read: FolderId, bytes: &[u8], keeps_room: bool) -> Result<(), Trouble> {
+    let place = chainload_paths::make_dirs(folder_of(path))?;
+    require_own(&place)?;
+    let (folder, name) = (File::open(&place)?, Path::new(path.file_name().unwrap_or_default()));
+    let found = folder.metadata()?;
+    if read.map_or_else(
+        || statat(&folder, name, AtFlags::empty()).is_ok(),
+        |it| it != (found.dev(), found.ino()),
+    ) {
+        return Err(io::Error::other("its folder has just been replaced").into());
+    }
+    let (draft, flags) =
+        (name.with_added_extension("next"), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
+    let open = || io::Result::Ok(File::from(openat(&folder, &draft, flags, Mode::RUSR | Mode::WUSR)?));
+    let mut file = open()?;
     file.write_all(bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
     file.sync_all()?;
-    let synced = fs::rename(path.with_added_extension("next"), path)
-        .and_then(|()| sync_with_those_above(&File::open(&folder)?, &folder));
-    synced.map_err(|error| Trouble::Unsure(error.to_string()))
-}
-
-/// For the next write, since `unpin` may be the only way to free a full disk.
-pub(super) fn keep_room(path: &Path, bytes: usize) {
-    _ = open_draft(path).and_then(|mut next| next.write_all(&vec![b' '; bytes]));
-}
-
-fn open_draft(path: &Path) -> io::Result<File> {
-    File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path.with_added_extension("next"))
+    let renamed = renameat(&folder, &draft, &folder, name).map_err(io::Error::from);
+    renamed
+        .and_then(|()| sync_with_those_above(&folder, &place))
+        .map_err(|it| Trouble::Unsure(it.to_string()))?;
+    if keeps_room {
+        _ = open().and_then(|mut next| next.write_all(&vec![b' '; bytes.len()]));
+    }
+    Ok(())
 }
 
 /// The folder need not exist yet. Nothing tells what an overlay lies on: it may be memory, or go with its container.
@@ -102,4 +118,19 @@ fn with_checksum(json: &[u8]) -> Vec<u8> {
 
 pub(super) fn folder_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
+}
+
+#[test]
+fn a_folder_that_has_come_since_the_list_was_read_is_not_written_over() -> io::Result<()> {
+    let root = tempfile::tempdir()?;
+    let (list, late) = (root.path().join("state/list"), root.path().join("late/list"));
+    for (path, text) in [(&list, b"blank"), (&late, b"true!")] {
+        assert!(write(path, None, text, true).is_ok());
+    }
+    let read = folder_id(&list);
+    fs::rename(folder_of(&list), root.path().join("beneath"))?;
+    fs::rename(folder_of(&late), folder_of(&list))?;
+    assert!([read, None].iter().all(|&it| write(&list, it, b"blank", true).is_err()));
+    assert_eq!(fs::read(list)?, b"true!");
+    Ok(())
 }

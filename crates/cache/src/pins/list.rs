@@ -16,6 +16,8 @@ const MOST_FOLDERS: usize = 8;
 /// Of unpins, and of evictions. Together they then take under 230 kB.
 pub(crate) const MOST_KEPT: usize = 800;
 
+pub(crate) const OBEYED: &str = "obeyed";
+
 /// Milliseconds since 1970, or more.
 pub(crate) type Time = u64;
 /// The folders that the tiers have now.
@@ -31,6 +33,9 @@ pub(crate) struct List {
     /// What the agent must neither lose nor keep apart from the pins, by name.
     #[serde(default)]
     pub notes: BTreeMap<String, String>,
+    /// The file `obeyed` that 0.4.0 kept beside it. It is not written with the list, which may have no room to grow.
+    #[serde(skip)]
+    pub old_obeyed: Option<String>,
     clock: Time,
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
@@ -81,6 +86,10 @@ impl List {
         self.commands.iter().filter_map(|(&digest, (_, name))| Some((digest, name.as_ref()?)))
     }
 
+    pub fn note(&self, name: &str) -> Option<&String> {
+        self.notes.get(name).or(self.old_obeyed.as_ref().filter(|_| name == OBEYED))
+    }
+
     pub fn has_pin(&self, digest: Digest) -> bool {
         self.commands.get(&digest).is_some_and(|(_, name)| name.is_some())
     }
@@ -100,15 +109,35 @@ impl List {
         }
     }
 
-    /// Takes a newer copy whole, and returns whether it did. A list that was begun apart takes the place only of one that
-    /// has had no command. A start alone makes no copy the newer, since a restored one is started too.
-    pub fn take_if_newer(&mut self, other: Self) -> bool {
+    /// Takes a newer copy whole, and returns whether it did. A start alone makes no copy the newer, since a restored one
+    /// is started too. Of two that were begun apart, one gives way if it has had no command, or lacks what a folder has heard.
+    pub fn take_if_newer(&mut self, other: Self, here: &Here) -> bool {
         let rank = |it: &Self| (it.last_command(), it.number, it.clock);
         let is_newer = (self.began == other.began || self.last_command() == 0) && rank(&other) > rank(self);
         if is_newer {
             *self = Self { clock: self.clock.max(other.clock), ..other };
+        } else if self.began != other.began
+            && here.values().any(|it| self.is_behind(it) && other.explains(it))
+        {
+            self.give_way_to(other);
+        } else {
+            return false;
         }
-        is_newer
+        true
+    }
+
+    pub fn was_begun_before(&self, other: &Self) -> bool {
+        !self.is_blank() && self.began < other.began
+    }
+
+    /// This one was begun while the true one was away. Its pins are given to that again, but nothing that would take one away.
+    pub fn give_way_to(&mut self, true_one: Self) {
+        let meanwhile = std::mem::replace(self, true_one);
+        let pins = meanwhile.pins().map(|(digest, name)| (digest, name.clone()));
+        for (digest, name) in Vec::from_iter(pins) {
+            self.command(digest, Some(name), meanwhile.clock);
+        }
+        self.clock = self.clock.max(meanwhile.clock);
     }
 
     fn last_command(&self) -> Time {
@@ -118,7 +147,7 @@ impl List {
 
     /// Adds what releases up to 0.3.0 kept, which was written in several places, by keeping the later of each entry.
     pub fn join(&mut self, mut other: Self) {
-        let (number, notes) = (self.number, std::mem::take(&mut self.notes));
+        let kept = (self.number, std::mem::take(&mut self.notes), self.old_obeyed.take());
         if self.unpins_from < other.unpins_from {
             std::mem::swap(self, &mut other);
         }
@@ -129,7 +158,7 @@ impl List {
         keep_later(&mut self.evictions, other.evictions);
         keep_later(&mut self.evicted_ids, other.evicted_ids);
         keep_later(&mut self.folders, other.folders);
-        (self.number, self.notes) = (number, notes);
+        (self.number, self.notes, self.old_obeyed) = kept;
         self.began = self.began.max(other.began);
         self.clock = self.clock.max(other.clock);
         self.evictions_from = self.evictions_from.max(other.evictions_from);

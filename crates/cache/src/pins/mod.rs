@@ -95,7 +95,7 @@ impl View {
         if own.is_blank() && !found.is_blank() {
             own = List::default();
         }
-        if own.take_if_newer(found) {
+        if own.take_if_newer(found, &self.here) {
             own.join(self.imported.clone());
         }
         self.list = own;
@@ -261,6 +261,7 @@ impl Pins {
         let (is_volatile, here) = (is_lost_in_a_reboot(path), self.view.lock().here.clone());
         self.view.lock().is_volatile = is_volatile || self.files.is_only_in_a_tier;
 
+        let folder = file::folder_id(path);
         let owner = owner::claim(file::folder_of(path), me);
         let is_ours = owner.as_ref().is_ok_and(|it| it == me);
         let found = if is_ours { file::read_bytes(path) } else { Ok(None) };
@@ -268,7 +269,12 @@ impl Pins {
         let mut stored = found.and_then(|bytes| {
             let Some(bytes) = bytes.filter(|_| !is_unchanged) else { return Ok(()) };
             let found = file::decode(path, &bytes)?;
-            self.view.lock().take_if_newer(found);
+            let mut view = self.view.lock();
+            // The state folder has been mounted late.
+            match found.was_begun_before(&view.list) {
+                true => view.list.give_way_to(found),
+                false => view.take_if_newer(found),
+            }
             if written.is_empty() {
                 (*written, is_unchanged) = (bytes.into(), true);
             }
@@ -295,8 +301,13 @@ impl Pins {
         }
         if let Some(seen) = here.values().find(|it| list.is_behind(it)) {
             let path = &seen.folder.path;
+            let hint = self
+                .spares
+                .anothers()
+                .map(|it| format!(" (if this node was renamed, delete {})", it.display()));
+            let hint = hint.unwrap_or_default();
             return Err(Trouble::Lost(format!(
-                "it is missing, or not the one that {path} was last used with"
+                "it is missing, or not the one that {path} was last used with{hint}"
             )));
         }
         list.meet(&here, now);
@@ -308,8 +319,7 @@ impl Pins {
             bytes = file::encode(&list);
         }
         if is_news || !is_sound || !is_unchanged {
-            file::write(path, &bytes)?;
-            file::keep_room(path, bytes.len());
+            file::write(path, folder, &bytes, true)?;
             *written = bytes.into();
         }
         let mut view = self.view.lock();

@@ -1,9 +1,12 @@
 //! Whole copies of the list, in other places that last. A place may be a disk that hangs, so none is waited for long.
 //!
-//! A spare is named for its owner, so agents that share a place leave each other's alone.
+//! A spare is named for its owner, so agents that share a place leave each other's alone. A place has an owner too, and
+//! once the operator has deleted that, whatever list lies there is handed on.
 
 use std::{
-    path::{Path, PathBuf},
+    fs,
+    io::ErrorKind,
+    path::PathBuf,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -12,7 +15,11 @@ use std::{
 use chainload_model::Digest;
 use parking_lot::Mutex;
 
-use super::{file, is_lost_in_a_reboot, list::List, owner};
+use super::{
+    file, is_lost_in_a_reboot,
+    list::{List, OBEYED},
+    owner,
+};
 use crate::PinFiles;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,8 +31,10 @@ pub(super) struct Spares(Vec<Arc<Mutex<Spare>>>);
 
 struct Spare {
     path: PathBuf,
-    /// A list of this name here is this agent's too, if the folder is: it was once the state folder.
-    former: Option<(PathBuf, String)>,
+    /// Names this agent, unless the place is the state folder.
+    me: Option<String>,
+    is_anothers: bool,
+    folder: file::FolderId,
     /// As it was last read or written. `None` if it could not be read, and so may be newer than ours.
     bytes: Option<Vec<u8>>,
 }
@@ -34,10 +43,18 @@ impl Spares {
     /// The first lies beside the list.
     pub fn new(PinFiles { list, owner, other_places, .. }: &PinFiles) -> Self {
         let name = format!("spare-{}.json", Digest::of(owner.as_bytes()).short());
-        let spare = |path, former| Arc::new(Mutex::new(Spare { path, former, bytes: None }));
-        let former = |place: &Path| Some((place.join(list.file_name()?), owner.clone()));
-        let others = other_places.iter().map(|place| spare(place.join(&name), former(place)));
+        let spare = |path, me| {
+            Arc::new(Mutex::new(Spare { path, me, is_anothers: false, folder: None, bytes: None }))
+        };
+        let others = other_places.iter().map(|place| spare(place.join(&name), Some(owner.clone())));
         Self([spare(list.with_file_name(&name), None)].into_iter().chain(others).collect())
+    }
+
+    /// The file that gives a place to another agent.
+    pub fn anothers(&self) -> Option<PathBuf> {
+        self.0
+            .iter()
+            .find_map(|it| Some(it.try_lock().filter(|it| it.is_anothers)?.path.with_file_name(owner::OWNER)))
     }
 
     /// Those that may differ from the list that was last stored, which was these `bytes`.
@@ -77,24 +94,40 @@ impl Spares {
 
 impl Spare {
     fn read(&mut self, known: &[u8]) -> Vec<List> {
+        self.folder = file::folder_id(&self.path);
         self.bytes = file::read_bytes(&self.path).ok().map(Option::unwrap_or_default);
         let Some(bytes) = self.bytes.as_ref().filter(|it| it.is_empty() || *it != known) else {
             return Vec::new();
         };
-        let former = self
-            .former
-            .iter()
-            .filter(|(list, me)| owner::of(file::folder_of(list)).is_ok_and(|it| it == *me));
-        [file::decode(&self.path, bytes)]
-            .into_iter()
-            .chain(former.map(|it| file::read(&it.0)))
-            .flatten()
-            .collect()
+        let (place, mut lists) =
+            (file::folder_of(&self.path), Vec::from_iter(file::decode(&self.path, bytes)));
+        let Some(me) = &self.me else { return lists };
+        let owner = owner::of(place);
+        self.is_anothers = owner.as_ref().is_ok_and(|it| it != me);
+        let is_free = owner.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        // It may once have been the state folder.
+        let is_ours = |name: &str| match name.strip_prefix("spare-").and_then(|it| it.strip_suffix(".json")) {
+            Some(hash) => is_free && !hash.contains('-'),
+            None => name == "pins.json" && (is_free || owner.as_ref().is_ok_and(|it| it == me)),
+        };
+        for entry in fs::read_dir(place).into_iter().flatten().flatten() {
+            let Some(Ok(mut list)) =
+                is_ours(&entry.file_name().to_string_lossy()).then(|| file::read(&entry.path()))
+            else {
+                continue;
+            };
+            list.notes.extend(list.old_obeyed.take().map(|it| (OBEYED.into(), it)));
+            lists.push(list);
+        }
+        lists
     }
 
     fn write(&mut self, bytes: &[u8]) -> bool {
-        let has_it =
-            self.bytes.as_ref().is_some_and(|it| it == bytes || file::write(&self.path, bytes).is_ok());
+        let is_claimed =
+            || self.me.as_ref().is_none_or(|me| owner::claim(file::folder_of(&self.path), me).is_ok());
+        let has_it = self.bytes.as_ref().is_some_and(|it| {
+            it == bytes || is_claimed() && file::write(&self.path, self.folder, bytes, false).is_ok()
+        });
         if has_it {
             self.bytes = Some(bytes.into());
         }

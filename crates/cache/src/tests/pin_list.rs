@@ -240,13 +240,30 @@ fn the_newer_copy_is_taken_whole_and_a_start_alone_makes_none_newer() {
         list.command(chainload_model::Digest::of(&[version]), Some("m".into()), now);
         list
     };
+    let here = Default::default();
     let backup = with(List::default(), 0, 10);
     let (true_one, fork) = (with(backup.clone(), 1, 30), with(backup.clone(), 2, 20));
     let (mut restarted, mut begun_apart) = (backup, List::default());
     (restarted.number, begun_apart.number) = (99, 99);
     for mut older in [fork, restarted, begun_apart] {
-        assert!(!true_one.clone().take_if_newer(older.clone()));
-        assert!(older.take_if_newer(true_one.clone()) && older == true_one);
+        assert!(!true_one.clone().take_if_newer(older.clone(), &here));
+        assert!(older.take_if_newer(true_one.clone(), &here) && older == true_one);
     }
-    assert!(!true_one.clone().take_if_newer(with(List::default(), 3, 40)));
+    assert!(!true_one.clone().take_if_newer(with(List::default(), 3, 40), &here));
+}
+
+#[tokio::test]
+async fn the_list_of_0_4_0_takes_no_more_room_for_what_was_obeyed_and_0_4_0_cannot_read_ours() {
+    let (node, cache, model) = loaded().await;
+    cache.manage().pin(model.digest()).unwrap();
+    drop(cache);
+    let (list, obeyed) = (without_spares(&node), "x".repeat(50_000));
+    let text = fs::read_to_string(&list).unwrap();
+    assert!(!text.starts_with('"'), "0.4.0 would take it, and obey old orders again");
+    let json = text.lines().nth(1).unwrap().replacen("\"number\":", "\"unknown\":", 1);
+    fs::write(&list, format!("\"{}\"\n{json}", chainload_model::Digest::of(json.as_bytes()))).unwrap();
+    fs::write(list.with_file_name("obeyed"), &obeyed).unwrap();
+    node.open().manage().unpin(model.digest()).unwrap();
+    assert!(fs::read(&list).unwrap().len() < 4096);
+    assert_eq!(node.open().manage().note("obeyed"), Some(obeyed));
 }

@@ -44,17 +44,7 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let targets = args.scope.targets();
     let model = resolve_among(targets.as_ref(), &args.version.model, &client)?;
     let Some(targets) = targets else {
-        let mut outcome = Outcome::Done;
-        if matches!(action, Action::Evict | Action::EvictDryRun) {
-            if let Some(rollout) = client.evict(&model, action == Action::EvictDryRun)? {
-                output::note(format_args!(
-                    "a rollout would bring it back if this agent restarts; end it with `chainload prefetch {rollout} --cancel` \
-                     or, if it is declared, `chainload apply` a file without it"
-                ));
-            }
-        } else {
-            outcome = client.manage(action, &model)?;
-        }
+        let outcome = client.manage(action, &model)?;
         if outcome == Outcome::DoneUntilReboot {
             output::note("this node's --state-dir does not outlast a reboot, so neither does the pin");
         }

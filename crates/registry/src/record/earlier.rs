@@ -11,6 +11,9 @@ use serde_json::Value;
 
 use super::{Entry, Memory, Record, Wishes};
 
+/// The key of an ended entry which says that there was a log.
+const LOG: &str = "log";
+
 /// Which rollouts have been started.
 #[derive(Default, Deserialize)]
 pub struct EarlierLog {
@@ -33,12 +36,30 @@ struct EarlierWishes {
 impl Record {
     /// Takes each rollout's key, its value and the time that it has left.
     pub(crate) fn of_earlier(log: EarlierLog, rollouts: Vec<(String, Value, Duration)>) -> Self {
-        let mut entries = BTreeMap::from_iter(log.starts.into_keys().map(|id| (id, Entry::ended(1))));
+        let log = Some(log.starts).filter(|it| !it.is_empty()).map(|it| it.into_keys().chain([LOG.into()]));
+        let mut entries = BTreeMap::from_iter(log.into_iter().flatten().map(|id| (id, Entry::ended(1))));
         for (key, value, left) in rollouts.into_iter().filter(|it| !it.2.is_zero()) {
             let id = Digest::of(format!("{key} {value}").as_bytes()).short();
             entries.insert(id, Entry { number: 1, wish: Some(value), left: Some(left) });
         }
         Self { entries, ..Self::default() }
+    }
+
+    /// Whether no command has been recorded yet. A trial on one node may have begun it, while the fleet went on as it was.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.highest() <= 1
+    }
+
+    /// Takes over what an earlier release has now. With no log, what that lacks has ended, unless it has lost everything.
+    pub(crate) fn take_over(&mut self, earlier: &Self) {
+        if !earlier.entries.is_empty() && !earlier.entries.contains_key(LOG) {
+            let gone = self
+                .entries
+                .iter_mut()
+                .filter(|(key, it)| it.number == 1 && !earlier.entries.contains_key(*key));
+            gone.for_each(|(_, it)| *it = Entry::ended(1));
+        }
+        self.merge(earlier);
     }
 }
 

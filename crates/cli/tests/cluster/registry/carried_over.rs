@@ -116,3 +116,20 @@ fn what_0_3_0_ended_stays_so_whether_etcd_or_an_agent_is_behind() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn a_trial_on_one_node_does_not_spoil_the_later_upgrade() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
+    let folder = Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    fs::create_dir_all(&folder)?;
+    for (node, name) in [(1, "cancelled"), (0, "started")] {
+        let model = publish(&cluster, name, name)?.reference;
+        let rollout = json!({"id": name, "model": model, "targets": {}, "expires_unix_seconds": u32::MAX});
+        _ = fs::remove_file(folder.join("cancelled"));
+        fs::write(folder.join(name), rollout.to_string())?;
+        cluster.start_agents([node])?;
+        assert_eq!(wanted(&cluster, node), [model]);
+        lost_members::stop(&cluster, node)?;
+    }
+    Ok(())
+}

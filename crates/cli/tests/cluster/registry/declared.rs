@@ -255,9 +255,9 @@ fn llama(cluster: &Cluster, folder: &str, bytes: u64) -> Model {
 }
 
 #[test]
-fn a_declared_tag_is_followed_through_a_restore_of_the_store_and_status_says_if_it_cannot_be() -> Result<()> {
+fn status_says_when_a_declared_tag_has_gone_back_and_its_next_move_is_followed() -> Result<()> {
     let cluster = start_joined(Spec::new(BINARY, &[1]))?;
-    let [first, second] = ["a", "b"].map(|it| llama(&cluster, it, 1000));
+    let [first, second, third] = ["a", "b", "c"].map(|it| llama(&cluster, it, 1000));
     let shell = |script| {
         Command::new("sh").args(["-c", script]).current_dir(cluster.store_dir()).status().unwrap().success()
     };
@@ -268,7 +268,10 @@ fn a_declared_tag_is_followed_through_a_restore_of_the_store_and_status_says_if_
     assert!(shell("mv .chainload lost"));
     wait_until("it says so", || outcome(&cluster, 0, &["status"]).unwrap().1.contains("cannot follow"))?;
     assert!(shell("mv backup .chainload"));
-    wait_until("it has followed", || cached(&cluster, 0, &first)["ready"] == true)?;
+    wait_until("it says so", || outcome(&cluster, 0, &["status"]).unwrap().1.contains("a later move"))?;
+    assert_eq!(wanted(&cluster, 0), [&*second.reference]);
+    tag(&cluster, &third);
+    wait_until("it has followed", || cached(&cluster, 0, &third)["ready"] == true)?;
     wait_until("all is well", || !outcome(&cluster, 0, &["status"]).unwrap().1.contains("TROUBLE"))
 }
 
@@ -323,7 +326,7 @@ fn a_declared_model_is_tried_again_once_the_store_is_whole_and_stays_evicted_onc
     std::fs::rename(&away, &folder)?;
     wait_until("it is staged", || gauge(&cluster, "ready") == "1")?;
     printed(&cluster, 0, &["evict", &model.reference])?;
-    assert!(printed(&cluster, 0, &["status"])?.contains("it was evicted; apply"));
+    wait_until("it says so", || printed(&cluster, 0, &["status"]).unwrap().contains("withdrawn"))?;
     printed(&cluster, 0, &["prefetch", &other.reference])?;
     assert!(cached(&cluster, 0, &model).is_null());
     Ok(())

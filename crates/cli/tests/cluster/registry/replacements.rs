@@ -177,23 +177,6 @@ fn a_rollback_ends_the_rollout_that_it_takes_back() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_plain_evict_warns_of_a_rollout_that_would_undo_it() -> Result<()> {
-    let (cluster, model) = crate::cli::one_node()?;
-    printed(&cluster, 0, &["prefetch", &model.reference])?;
-    let warns = |flags: &[&str]| {
-        let (code, said) = outcome(&cluster, 0, &[&["evict", &model.reference], flags].concat()).unwrap();
-        assert_eq!(code, 0, "{said}");
-        said.contains("a rollout would bring it back")
-    };
-    assert!(warns(&["--dry-run"]));
-    printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"])?;
-    wait_until("it has heard of that", || !warns(&["--dry-run"]))?;
-    printed(&cluster, 0, &["prefetch", &model.reference])?;
-    assert!(warns(&[]));
-    Ok(())
-}
-
 /// Node 2 could read it for node 0, but its senior has another secret.
 #[test]
 fn one_targets_bad_view_of_a_sound_version_does_not_bring_the_earlier_one_back() -> Result<()> {

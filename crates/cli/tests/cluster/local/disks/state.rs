@@ -150,3 +150,49 @@ fn a_disk_that_is_restored_after_forget_gives_up_what_was_evicted_and_fails_no_c
     assert!(host.listed(&gone).is_none() && is_pinned(&host, &kept));
     host.must(&["unpin", &kept]).map(drop)
 }
+
+#[test]
+fn a_state_folder_that_is_mounted_late_keeps_its_pins_and_gains_those_from_meanwhile() -> Result<()> {
+    let host = Host::new()?;
+    let ([early, late, other], agent) =
+        (["a", "b", "c"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
+    host.load(&early).and_then(|_| host.must(&["pin", &early]))?;
+    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    let agent = host.agent(&[STATE])?;
+    host.must(&["evict", &other, "--fleet"])?;
+    host.load(&late).and_then(|_| host.must(&["pin", &late]))?;
+    let pid = agent.0.id();
+    host.shell(&format!(
+        "kill -STOP {pid} && mv home/state beneath && mv away home/state && kill -CONT {pid}"
+    ))?;
+    wait_until("it is back", || is_pinned(&host, &early) && host.must(&["pin", &late]).is_ok())?;
+    let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
+    assert!(is_pinned(&host, &early) && is_pinned(&host, &late));
+    Ok(())
+}
+
+#[test]
+fn a_renamed_node_that_has_only_its_disk_is_handed_the_spare() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&["--node=one"])?);
+    host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -r home/socket.state"))?;
+    let _agent = host.boot(&["--node=two"])?;
+    assert!(host.fails(&["unpin", &model])?.contains("disk/cache/state/owner") && !is_pinned(&host, &model));
+    host.shell("rm disk/cache/state/owner")?;
+    wait_until("it is handed on", || is_pinned(&host, &model))?;
+    host.must(&["unpin", &model]).map(drop)
+}
+
+#[test]
+fn a_restart_does_not_bring_back_the_rollout_of_a_version_that_was_evicted_here() -> Result<()> {
+    let host = Host::new()?;
+    let ([evicted, other], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[])?);
+    [&other, &evicted].into_iter().try_for_each(|it| host.must(&["prefetch", it]).map(drop))?;
+    host.must(&["evict", &evicted])?;
+    let _agent = host.power_off(agent).and_then(|()| host.agent(&[]))?;
+    wait_until("the other is staged", || host.listed(&other).is_some_and(|it| it.ready))?;
+    assert!(host.must(&["status"])?.contains("withdrawn") && host.listed(&evicted).is_none());
+    host.must(&["prefetch", &evicted]).map(drop)
+}

@@ -105,3 +105,22 @@ fn a_command_whose_agent_dies_once_it_is_recorded_exits_with_74() -> Result<()> 
     assert_eq!(evict.0.wait()?.code(), Some(74));
     Ok(())
 }
+
+#[test]
+fn a_command_that_a_later_one_has_overtaken_on_a_paused_node_stays_so() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[3]))?;
+    let (model, pause) = (held_by(&cluster, &[0, 1, 2])?, cluster.strike(Fault::Freeze, &[2])?);
+    let mut commands = Vec::new();
+    for (node, verb) in [(0, "unpin"), (1, "pin")] {
+        commands.push(Background::start(&mut command(&cluster, node, &[verb, &model.reference, "--fleet"]))?);
+        wait_until("it is recorded", || {
+            stored_record(&cluster).is_ok_and(|it| it.contains(&format!("\"{verb}\"")))
+        })?;
+    }
+    pause.heal()?;
+    commands.iter_mut().try_for_each(|it| it.0.wait().map(drop))?;
+    assert_eq!(stored_record(&cluster)?.matches("\"unpin\"").count(), 1);
+    wait_until("all have pinned it", || {
+        cluster.all().all(|node| cached(&cluster, node, &model)["pinned"] == true)
+    })
+}
