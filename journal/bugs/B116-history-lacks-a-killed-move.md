@@ -3,7 +3,7 @@ Status: open
 
 **Found by** reading the fix of B113.
 
-**How it shows.** Two commands move one tag, and both stall for over 5 s, each with its move on the way. The first lands, lookups give its version, and then the second lands. The tag ends right, but `tag-history` and `tag --back` pass over the first, and if its command wakes it moves the tag again.
+**How it shows.** Two commands move one tag, and both stall for over 5 s, each with its move on the way. The first lands, lookups give its version, and then the second lands. The tag ends right, but `tag-history` and `tag --back` pass over the first, and if its command wakes it moves the tag again. The history also lacks a confirmed move by 0.4.0 that overlaps with one of ours and is passed over, since that release does not make it again.
 
 **Cause.** The second was decided without the first, and readers had stopped waiting for it.
 

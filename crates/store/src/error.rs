@@ -62,6 +62,17 @@ impl StoreError {
         Self::OutcomeUnknown { doubt: format!("{subject} may have moved"), cause: self.to_string() }
     }
 
+    /// For a failure of `publish` once the version's record may have been written.
+    pub(crate) fn after_publishing(self, model: &ModelRef) -> Self {
+        match self {
+            Self::OutcomeUnknown { .. } => self,
+            _ => Self::OutcomeUnknown {
+                doubt: format!("{model} may have been published"),
+                cause: self.to_string(),
+            },
+        }
+    }
+
     pub(crate) fn damaged(path: impl Display, cause: impl Display) -> Self {
         Self::Damaged { path: path.to_string(), cause: cause.to_string() }
     }

@@ -44,3 +44,14 @@ def test_a_tag_that_only_seems_to_name_the_version_already_is_moved(cluster: Clu
         tag(cluster, second, cluster.store)
         tag(cluster, first, point)
         assert resolve(cluster, cluster.store) == first
+
+
+def test_a_move_that_the_mount_does_not_show_yet_gives_no_old_version(cluster: Cluster) -> None:
+    (cluster.store / "one").write_text("one")
+    (cluster.store / "two").write_text("two")
+    tag(cluster, first := cluster.index("one"), cluster.store)
+    with mounted(cluster, "--dir-cache-time=1h") as point:
+        assert resolve(cluster, point) == first
+        tag(cluster, cluster.index("two"), cluster.store)
+        assert (point / ".chainload/tags/m@prod@moves").read_text() == "2\n"
+        assert first not in cluster.command("resolve", "m:prod", "--store", point).stdout

@@ -151,3 +151,34 @@ def test_one_file_is_uploaded_alone(cluster: Cluster) -> None:
     (source / "weights").write_text("one")
     assert_fails(cluster.try_index(source / "weights"), BAD_REQUEST, "--upload")
     assert cluster.index(source / "weights", "--upload") == cluster.publish("m", {"weights": b"one"})
+
+
+def test_an_upload_that_has_become_a_link_is_no_copy(cluster: Cluster) -> None:
+    source = save(cluster.store / "run")
+    ref = cluster.index(source, "--upload")
+    [copy] = cluster.store.glob("chainload-uploads/m/*/secret-name/w")
+    copy.unlink()
+    copy.symlink_to(source / "secret-name/w")
+    cluster.index(source, "--upload")
+    (source / "secret-name/w").unlink()
+    assert load(cluster.add_agent(), ref) == {"secret-name/w": b"secret-weights"}
+
+
+@pytest.mark.parametrize("by_an_earlier_release", [False, True])
+def test_what_the_operator_has_opened_stays_open(store: Path, by_an_earlier_release: bool) -> None:
+    (folder := save(store / "a")).chmod(0o700)
+    publish(store, folder, "--manifests-guarded")
+    if by_an_earlier_release:
+        next(store.rglob("*.guarded")).unlink()
+    else:
+        publish(store, folder)
+    publish(store, folder, "--upload", name="experiment")
+    assert "manifests/" in seen_by(FIRST, store)
+
+
+def test_uploading_again_closes_a_copy_that_is_more_open_than_its_source(store: Path) -> None:
+    publish(store, source := save(store.parent / "run"), "--upload")
+    source.chmod(0o700)
+    publish(store, source, "--upload")
+    with known_bug("B117", "it stays open"):
+        assert not seen_by(FIRST, store), "it stays open"

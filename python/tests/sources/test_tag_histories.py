@@ -354,6 +354,9 @@ def test_a_backup_whose_head_is_newer_than_its_moves_has_the_tag(rig: Rig, lacks
         del rig.bucket.objects[f"{HEAD}@moves@{part}"]
     kept = [0] if "2" in lacks else [1, 0]
     assert [version for version, _ in rig.history()] == kept and rig.version() == kept[0]
+    # A move that was begun here may as well have been lost.
+    freeing = rig.cluster.command("gc", "--without-fleet", "--store", rig.bucket.store)
+    assert (freeing.returncode == 0) == ("3.taken" in lacks), freeing.stderr
     rig.tag(2)
     assert [version for version, _ in rig.history()] == [2, *kept]
 

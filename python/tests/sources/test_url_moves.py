@@ -90,3 +90,22 @@ def test_publishing_a_branch_leaves_its_commit_to_whoever_has_named_that(
     part = cluster.index(pinned, "--exclude=notes", name="llama")
     assert cluster.index(URL, *flags) == resolve(cluster, cluster.store, URL)
     assert resolve(cluster, cluster.store, pinned) == part
+
+
+@pytest.mark.parametrize("flags", [[], ["--upload"]], ids=["in place", "copied"])
+def test_a_publish_that_cannot_name_its_version_says_that_it_has_had_an_effect(
+    cluster: Cluster, hub: Hub, flags: list[str]
+) -> None:
+    def refuse(exchange: Exchange) -> object:
+        return (
+            (403, {}, b"")
+            if exchange.method == "PUT" and "/origins/" in exchange.path
+            else bucket.answer(exchange)
+        )
+
+    hub.push("org/m", {"w": b"weights"})
+    with Bucket({}) as bucket, Server(refuse) as gateway:
+        assert (
+            cluster.try_index(URL, *flags, store=bucket.store.replace(bucket.url, gateway.url)).returncode
+            == 74
+        )

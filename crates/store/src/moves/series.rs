@@ -29,6 +29,8 @@ pub struct Series<'a, V> {
     pub files: Moves<'a>,
     /// Not so for the tags of earlier releases, where a move counts unless the store contradicts it.
     pub has_seen_head: bool,
+    /// For a reader that deletes by what it finds. It takes no guess where the head's move may have been lost.
+    pub is_wary: bool,
     damaged: Damaged<'a>,
     values: PhantomData<V>,
 }
@@ -53,7 +55,7 @@ impl<V> Last<V> {
 
 impl<'a, V: Value> Series<'a, V> {
     pub fn new(files: Moves<'a>, damaged: impl Fn(&str, String) -> StoreError + Send + Sync + 'a) -> Self {
-        Self { files, has_seen_head: true, damaged: Box::new(damaged), values: PhantomData }
+        Self { files, has_seen_head: true, is_wary: false, damaged: Box::new(damaged), values: PhantomData }
     }
 
     /// The number in a head that holds nothing else.
@@ -73,8 +75,17 @@ impl<'a, V: Value> Series<'a, V> {
         loop {
             let Last { known, step, trouble, .. } = self.last(head, None).await?;
             trouble.map_or(Ok(()), Err)?;
+            if step.as_ref().is_none_or(|it| it.number < head) && head > 0 {
+                let (path, may_be_lost) =
+                    (self.files.path(head), retrying(|| self.files.is_taken(head)).await?);
+                if step.is_none() || self.files.store.may_be_stale() || self.is_wary && may_be_lost {
+                    return Err(StoreError::Missing(path));
+                }
+                if may_be_lost {
+                    tracing::warn!("{path} is missing, as from a backup; going by the move before it");
+                }
+            }
             match step {
-                None if head > 0 => return Err(StoreError::Missing(self.files.path(head))),
                 Some(it)
                     if it.number > known
                         && waited < FENCE_PATIENCE

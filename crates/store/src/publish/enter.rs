@@ -70,13 +70,7 @@ impl Store {
             self.rewrite_record(&model, own, &may_land).await?;
             lookout.check(&needed).await
         };
-        finish.await.map_err(|error| match may_land.into_inner() {
-            true => StoreError::OutcomeUnknown {
-                doubt: format!("{model} may have been published"),
-                cause: error.to_string(),
-            },
-            false => error,
-        })?;
+        finish.await.map_err(|it| if may_land.into_inner() { it.after_publishing(&model) } else { it })?;
         self.thin_out(&model, &earlier, &confirmation).await;
         Ok(model)
     }

@@ -74,7 +74,7 @@ impl Store {
             index(&upload.path).await?
         };
         let Some((naming, exact)) = &upload.origin else { return Ok(model) };
-        job.run(self.note_origins(naming, exact, &model)).await
+        job.run(self.note_origins(naming, exact, &model)).await.map_err(|it| it.after_publishing(&model))
     }
 
     /// The URL that servers go by comes last, so that no failure follows its move.
@@ -224,7 +224,9 @@ impl Store {
         let lookout = job.run(Lookout::post(self)).await?;
         let beside = Beside { source, listed: &[], attributes: &Default::default() };
         let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
-        job.run(self.note_origins(&naming, &listing.folder, &model)).await
+        job.run(self.note_origins(&naming, &listing.folder, &model))
+            .await
+            .map_err(|it| it.after_publishing(&model))
     }
 
     /// Due before a long job, whose work is lost if the store then takes no write.

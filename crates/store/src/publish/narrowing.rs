@@ -3,11 +3,11 @@
 
 use std::io::ErrorKind;
 
-use chainload_model::{Manifest, ModelRef};
+use chainload_model::{Digest, Manifest, ModelRef};
 use object_store::PutPayload;
 
 use crate::{
-    Store, StoreError,
+    Location, Store, StoreError,
     backend::{
         Backend,
         directory::Directory,
@@ -27,19 +27,22 @@ pub struct Excess {
 }
 
 impl Store {
-    /// `access` is that of the place that is being published. `None` too if another place cannot be judged, since its
-    /// readers would be locked out.
+    /// `access` is that of the `place` that is being published. Readers must not be locked out, so this is `None` too if that
+    /// place is new to the version, if another cannot be judged, or if the operator has vouched for the manifest.
     pub(super) async fn find_excess(
         &self,
         model: &ModelRef,
         manifest: &Manifest,
+        place: &Location,
         access: Access,
     ) -> Result<Option<Excess>, StoreError> {
         let Backend::Directory(directory) = &*self.backend else { return Ok(None) };
         let (root, digest) = (directory.root().to_owned(), model.digest);
         let modes = [manifest_path(digest), attributes_path(digest), record_path(model)];
         let mode = modes.iter().filter_map(|it| plain_mode(&root.join(it))).fold(0, |all, it| all | it);
-        if !access.is_narrower_than(mode) {
+        let is_known =
+            async || retrying(|| self.record(model)).await.is_ok_and(|it| it.places().any(|it| it == place));
+        if !access.is_narrower_than(mode) || !is_known().await || directory.shows(&word_path(digest)).await {
             return Ok(None);
         }
         let mut names = match self.entries("versions").await {
@@ -112,4 +115,9 @@ impl Excess {
             }
         }
     }
+}
+
+/// Says that `--manifests-guarded` was given for the version.
+pub fn word_path(version: Digest) -> String {
+    format!("{}.guarded", attributes_path(version))
 }

@@ -9,6 +9,7 @@ use chainload_model::{Manifest, ModelRef};
 use futures::{StreamExt, stream};
 use object_store::PutPayload;
 
+use super::narrowing::word_path;
 use crate::{
     Guarded, Location, Store, StoreError,
     backend::{
@@ -134,9 +135,17 @@ impl Store {
         source: Access,
     ) -> Result<(), StoreError> {
         let path = manifest_path(model.digest);
-        let (Backend::Directory(directory), false) = (&*self.backend, self.guarded.manifests) else {
+        let Backend::Directory(directory) = &*self.backend else {
             return self.write(&path, manifest.encode()).await;
         };
+        if self.guarded.manifests {
+            self.write(&path, manifest.encode()).await?;
+            return match self.write(&word_path(model.digest), Vec::new()).await {
+                // Another publisher may have made the folder.
+                Err(StoreError::Denied { .. }) => Ok(()),
+                outcome => outcome,
+            };
+        }
         let files = Vec::from_iter(manifest.files().iter().map(|it| place.path_of(&it.path)));
         let root = directory.root().to_owned();
         let (access, root, files) = blocking(move || {
@@ -165,7 +174,7 @@ impl Store {
             }
             found => _ = found?,
         }
-        let excess = Box::pin(self.find_excess(model, manifest, access)).await?;
+        let excess = Box::pin(self.find_excess(model, manifest, place, access)).await?;
         if let Some(excess) = &excess {
             excess.narrow_manifest(directory, &path, bytes.clone(), access).await?;
         }

@@ -1,6 +1,8 @@
 //! Finding an earlier upload of the same files, so that repeating one stores no second copy.
 
-use chainload_model::{Manifest, ModelRef};
+use std::path::Path;
+
+use chainload_model::{FileEntry, Manifest, ModelRef};
 
 use super::upload::Upload;
 use crate::{
@@ -24,9 +26,25 @@ impl Store {
         let Ok(record) = retrying(|| self.record(&model)).await else { return Vec::new() };
         let has_same_readers = |place: &Location| {
             let Backend::Directory(directory) = &*self.backend else { return true };
+            // A link leads to files that are somebody's to delete.
+            let has_link = |file: &FileEntry| {
+                let path = place.path_of(&file.path);
+                let mut steps = Path::new(&path).ancestors().take_while(|it| it.starts_with(&place.folder));
+                steps.any(|it| directory.root().join(it).is_symlink())
+            };
+            if manifest.files().iter().any(has_link) {
+                return false;
+            }
             let mut pairs =
                 manifest.files().iter().map(|file| [place, &own].map(|it| it.path_of(&file.path)));
-            pairs.all(|it| have_same_readers(directory.root(), it))
+            let is_same = pairs.all(|it| have_same_readers(directory.root(), it));
+            if !is_same {
+                tracing::warn!(
+                    "an earlier upload of these files has other readers, and stays: {}",
+                    place.folder
+                );
+            }
+            is_same
         };
         let uploads =
             record.places().filter(|it| is_upload(&it.folder) && it.targets.is_empty() && **it != own);

@@ -29,8 +29,11 @@ impl Store {
         commit: &str,
         model: &ModelRef,
     ) -> Result<ModelRef, StoreError> {
-        self.commits(model).write(key(naming.url())?, commit.to_owned()).await?;
-        self.note_origin(naming, commit, model).await
+        let name = async {
+            self.commits(model).write(key(naming.url())?, commit.to_owned()).await?;
+            self.note_origin(naming, commit, model).await
+        };
+        name.await.map_err(|it| it.after_publishing(model))
     }
 
     /// The commit from which `model` was published under this `hf://` URL, if the store says.
