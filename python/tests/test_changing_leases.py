@@ -130,11 +130,25 @@ def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None
     wait_until(lambda: not leased(follower.agent))
 
 
+def test_a_tag_that_moves_during_every_load_is_followed(cluster: Cluster) -> None:
+    follower = Follower(cluster, max_storage_rate="1MB", ram_size="100MB")
+    versions = [follower.publish() for _ in range(20)]
+    for ref in versions:
+        follower.tag(ref)
+        time.sleep(1)
+        if follower.calls():
+            break
+    assert follower.calls(), "every load was given up"
+    wait_until(lambda: follower.calls()[-1] == ref)
+
+
+@pytest.mark.parametrize("change", ["sleep 60 | cat", "timeout 60 sleep 60", "(setsid sleep 60 &); sleep 60"])
 @pytest.mark.parametrize("end", [0, 1, -signal.SIGTERM, -signal.SIGKILL])
-def test_a_change_that_is_under_way_ends_with_the_engine(cluster: Cluster, end: int) -> None:
-    follower = Follower(cluster, "sh", "-c", f"echo; read line; exit {end}", then="sleep 60 | cat")
+def test_a_change_that_is_under_way_ends_with_the_engine(cluster: Cluster, end: int, change: str) -> None:
+    follower = Follower(cluster, "sh", "-c", f"echo; read line; exit {end}", then=change)
     follower.tag(follower.publish())
     wait_until(follower.calls)
+    time.sleep(0.2)  # Or it would be killed before it has left its process group.
     if end < 0:
         follower.run.send_signal(-end)
         follower.run.wait()
@@ -162,7 +176,7 @@ def test_a_worker_keeps_just_its_version_if_run_and_its_keeper_are_killed(
 
 
 def test_a_later_version_that_is_changed_ends_the_command(cluster: Cluster) -> None:
-    follower = Follower(cluster, "sh", "-c", "dirname {}; cat")
+    follower = Follower(cluster, "sh", "-c", "dirname $(dirname {}); cat")
     follower.move_to(second := follower.publish())
     spoil(Path(follower.said.strip(), second.split("@")[1], "weights"))
     assert follower.run.wait() == 65

@@ -3,24 +3,18 @@
 //! After that command has failed, the engine may be reading either version, so both stay leased. They are never more than
 //! two: before a third is loaded, the engine is told to go back to the last that it took.
 
-#![expect(unsafe_code, reason = "the standard library cannot unblock a child's signals")]
+pub mod runner;
 
 use std::{
     ffi::OsString,
-    io::{self, Read},
-    os::{
-        fd::{AsFd, AsRawFd, RawFd},
-        unix::process::CommandExt,
-    },
+    os::fd::{AsFd, AsRawFd, RawFd},
     path::PathBuf,
-    process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use chainload_client::{AnyRef, Client, Lease, LoadOptions, ModelRef, Tier};
-use nix::sys::signal::SigSet;
 
 use super::{
     held::Leases,
@@ -29,12 +23,9 @@ use super::{
 use crate::output;
 
 pub const SHELL: &str = "/bin/sh";
-/// `run` reaps all its children, so the status comes through a pipe. Another pipe closes if `run` ends first, however
-/// that happens, and the command's process group is then killed, since its leases have gone.
-const REPORTING: &str = r#"exec 3<&0 </dev/null
-{ read -r _ <&3; kill -KILL 0; } >/dev/null &
-/bin/sh -c "$0" >&2 3<&-; echo $?; kill -KILL $!"#;
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// It outlasts the repair of a chain.
+const LEAST_STALL: Duration = Duration::from_secs(20);
 
 pub struct OnChange {
     pub agent: Client,
@@ -64,6 +55,7 @@ impl Version {
 impl OnChange {
     pub fn follow(mut self) -> ! {
         let (mut failed, mut pause, mut retry_at) = (None, self.poll_interval, Instant::now());
+        let mut patience = Duration::ZERO;
         loop {
             thread::sleep(self.poll_interval);
             let wanted = self.agent.resolve_any(&self.tag);
@@ -74,24 +66,27 @@ impl OnChange {
                 continue;
             }
             failed = None;
-            if let Err(error) = wanted.context("cannot read the tag").and_then(|it| self.move_to(&it)) {
+            if let Err(error) =
+                wanted.context("cannot read the tag").and_then(|it| self.move_to(&it, &mut patience))
+            {
                 output::note(format_args!("warning: {} is not followed yet: {error:#}", self.tag.short()));
                 (failed, retry_at, pause) = (attempt, Instant::now() + pause, LONGEST_PAUSE.min(pause * 2));
             }
         }
     }
 
-    fn move_to(&mut self, wanted: &ModelRef) -> anyhow::Result<()> {
+    fn move_to(&mut self, wanted: &ModelRef, patience: &mut Duration) -> anyhow::Result<()> {
         if let Some(tried) = self.tried.as_ref().filter(|it| it.model != *wanted) {
             self.call(&self.serving)?;
             self.leases.end(tried.lease)?;
             self.tried = None;
         }
         if self.serving.model == *wanted {
+            *patience = Duration::ZERO;
             return Ok(());
         }
         if self.tried.is_none() {
-            let Some(lease) = self.load(wanted)? else { return Ok(()) };
+            let Some(lease) = self.load(wanted, patience)? else { return Ok(()) };
             // The engine has no copy of that gate's device, so its death could make files seem absent.
             let is_gated = lease.check_order().accept().gates_sign_of_life().is_some();
             ensure!(
@@ -109,32 +104,42 @@ impl OnChange {
         Ok(())
     }
 
-    /// `None` if the tag moves on meanwhile.
-    fn load(&self, model: &ModelRef) -> anyhow::Result<Option<Lease>> {
-        let has_moved = || self.agent.resolve_any(&self.tag).is_ok_and(|it| it != *model);
+    /// `None` if it is given up: once the tag has moved back, or has moved on and the load has gained nothing for
+    /// `patience`. That begins at zero, so that a mistaken tag that is put right does not reach the engine, and grows
+    /// until the engine has caught up, so that some load ends however often the tag moves.
+    fn load(&self, model: &ModelRef, patience: &mut Duration) -> anyhow::Result<Option<Lease>> {
+        let is_given_up = |stalled: Duration| {
+            let is_due = |it: ModelRef| it == self.serving.model || it != *model && stalled >= *patience;
+            self.agent.resolve_any(&self.tag).is_ok_and(is_due)
+        };
         let (agent, wanted) = self.agent.clone().cancellable();
         let (mut wanted, mut looked) = (Some(wanted), Instant::now());
+        let (mut held_bytes, mut gained) = (0, looked);
         // A load that queued for our own lease would wait for ever, and hold up others.
         let options = LoadOptions { tier: Some(self.tier), no_wait: true, ..LoadOptions::default() };
-        let lease = agent.load(model, &options, |_| {
+        let lease = agent.load(model, &options, |progress| {
+            if progress.held_bytes > held_bytes {
+                (held_bytes, gained) = (progress.held_bytes, Instant::now());
+            }
             if looked.elapsed() >= self.poll_interval {
-                wanted.take_if(|_| has_moved());
+                wanted.take_if(|_| is_given_up(gained.elapsed()));
                 looked = Instant::now();
             }
         });
-        if wanted.is_none() || has_moved() { Ok(None) } else { Ok(Some(lease?)) }
+        if wanted.is_some() && !is_given_up(Duration::ZERO) {
+            return Ok(Some(lease?));
+        }
+        *patience = LEAST_STALL.max(*patience * 2);
+        Ok(None)
     }
 
     fn call(&self, Version { model, path, .. }: &Version) -> anyhow::Result<()> {
-        let mut shell = Command::new(SHELL);
-        shell.args(["-c", REPORTING]).arg(substitute(&self.command, &[("", path)]));
-        shell.stdin(Stdio::piped()).process_group(0);
-        shell.env("CHAINLOAD_MODEL_DIR", as_a_directory(path)).env("CHAINLOAD_MODEL", model.to_string());
-        // SAFETY: the closure makes one system call.
-        unsafe { shell.pre_exec(|| SigSet::empty().thread_set_mask().map_err(io::Error::from)) };
-        let (mut shell, mut status) = (shell.stdout(Stdio::piped()).spawn()?, String::new());
-        shell.stdout.take().expect("it is piped").read_to_string(&mut status)?;
-        let status = Some(status.trim()).filter(|it| !it.is_empty()).unwrap_or("a signal");
+        let variables = [
+            ("CHAINLOAD_MODEL_DIR", as_a_directory(path).into()),
+            ("CHAINLOAD_MODEL", model.to_string().into()),
+        ];
+        let status = runner::run(&substitute(&self.command, &[("", path)]), variables)?;
+        let status = status.map_or("a signal".into(), |it| it.to_string());
         ensure!(status == "0", "the command of --on-change ended with {status} for {}", model.short());
         output::note(format_args!("the command of --on-change has taken {model}"));
         Ok(())

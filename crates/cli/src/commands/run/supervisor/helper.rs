@@ -1,7 +1,7 @@
 //! The supervisor's two idle processes: this program again, in disguise, so that `pkill chainload` and its like miss them.
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
-//! each once it has told all that it knew before. A compile cache's copier is started in the same way.
+//! each once it has told all that it knew before. A compile cache's copier, and the runner of `--on-change`, start in the same way.
 
 #![expect(unsafe_code, reason = "the standard library allocates when it execs")]
 
@@ -28,7 +28,8 @@ use rustix::{
 
 pub const WITNESS: &str = "signal-witness";
 pub const COPIER: &str = "cache-copier";
-pub const NAMES: [&str; 3] = [chainload_process::KEEPER, WITNESS, COPIER];
+pub const RUNNER: &str = "change-runner";
+pub const NAMES: [&str; 4] = [chainload_process::KEEPER, WITNESS, COPIER, RUNNER];
 /// The variable that has a helper's name.
 pub const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";
@@ -70,11 +71,8 @@ impl Helper {
     pub fn start(name: &str) -> io::Result<Self> {
         let (line, theirs) = Line::pair()?;
         line.0.set_read_timeout(Some(PATIENCE))?;
-        let loader = loader();
-        let mut command = Command::new(loader.as_deref().unwrap_or(OUR_PROGRAM));
-        command.args(loader.map(|_| FOR_THE_LOADER)).arg0(name).env(ROLE, name);
-        command.stdin(OwnedFd::from(theirs.0)).stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
-        Ok(Self { process: Process(command.spawn()?), line })
+        let process = command(name)?.stdin(OwnedFd::from(theirs.0)).stderr(Stdio::null()).spawn()?;
+        Ok(Self { process: Process(process), line })
     }
 
     /// Lets it outlive us.
@@ -132,6 +130,14 @@ impl Process {
     fn is_unreaped(&mut self) -> bool {
         matches!(self.0.try_wait(), Ok(None))
     }
+}
+
+/// It lacks only its line.
+pub fn command(name: &str) -> io::Result<Command> {
+    let loader = loader();
+    let mut command = Command::new(loader.as_deref().unwrap_or(OUR_PROGRAM));
+    command.args(loader.map(|_| FOR_THE_LOADER)).arg0(name).env(ROLE, name).stdout(File::open(OUR_PROGRAM)?);
+    Ok(command)
 }
 
 /// A static build has no loader to hide behind.

@@ -8,7 +8,7 @@ use super::{
     helper::{Line, NAMES, ROLE},
     keeper, witness,
 };
-use crate::commands::run::compile_cache::copier;
+use crate::commands::run::{compile_cache::copier, on_change::runner};
 
 /// If this process is a helper, does its work and returns true.
 pub fn serve_if_started_as_one() -> bool {
@@ -21,6 +21,7 @@ pub fn serve_if_started_as_one() -> bool {
     let serve = match name {
         keeper::NAME => keeper::process::serve,
         witness::NAME => witness::serve,
+        runner::NAME => runner::serve,
         _ => copier::serve,
     };
     _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
