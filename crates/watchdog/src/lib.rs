@@ -6,6 +6,7 @@
 
 mod errand;
 mod lock;
+mod pace;
 mod stuck;
 
 use std::{
@@ -21,11 +22,10 @@ use std::{
 
 pub use errand::{Errand, look_up};
 pub use lock::MortalLock;
+use pace::{Pace, Sample};
 use parking_lot::Mutex;
 use stuck::{Standing, StuckCalls};
 
-/// An irreplaceable device that is only slow gets up to this many times the usual patience.
-const MAX_SLACK: u32 = 32;
 /// The most that one pause of this process can count for.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
 
@@ -47,8 +47,7 @@ struct State {
     stuck: StuckCalls,
     /// The last sign of life, from any call.
     headway: Option<Instant>,
-    /// How long the slowest call of late has taken.
-    slowest: Duration,
+    pace: Pace,
 }
 
 /// A thread for one caller's calls, which ends when this is dropped.
@@ -88,7 +87,7 @@ impl Watchdog {
     /// A long call has made headway.
     pub fn beat(&self) {
         OWN_HEADWAY.with_borrow(|it| *it.lock() = Some(Instant::now()));
-        self.state.lock().handle_life(Duration::ZERO);
+        self.state.lock().handle_life(None);
     }
 
     /// Blocks, but not for long.
@@ -127,14 +126,14 @@ impl Watchdog {
         let (began, (took, back), (answer, answered)) = (Instant::now(), mpsc::channel(), mpsc::channel());
         let own_headway = helper.has_stand_in.then(Arc::<Mutex<_>>::default);
         let shown = own_headway.clone();
+        let timer = state.pace.time(began, least, helper.patience);
         let job = move || {
             shown.into_iter().for_each(|it| OWN_HEADWAY.set(it));
             _ = answer.send(call());
-            _ = took.send(began.elapsed());
+            _ = took.send(timer.stop(Instant::now()));
         };
         helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
-        let slack = if state.is_irreplaceable { state.slowest * 2 } else { Duration::ZERO };
-        let patience = slack.min(helper.patience * MAX_SLACK).max(least);
+        let patience = state.pace.slack(began, helper.patience).max(least);
         // A trial counts as stuck from the start, which keeps others from making one too.
         let mut call = Some(back);
         if let Some(back) = call.take_if(|_| trial.is_some()) {
@@ -146,8 +145,8 @@ impl Watchdog {
         if let Some(answer) = Self::wait(&answered, trial.unwrap_or(patience), headway) {
             let mut state = self.state.lock();
             state.stuck.clear_file(file);
-            state.slowest = state.slowest * 7 / 8;
-            state.handle_life(began.elapsed());
+            state.pace.forget_a_little();
+            state.handle_life(Some(timer.stop(Instant::now())));
             return Ok(answer);
         }
         helper.jobs = None;
@@ -212,16 +211,17 @@ impl Iterator for Patience {
 }
 
 impl State {
-    fn handle_life(&mut self, took: Duration) {
+    fn handle_life(&mut self, sample: Option<Sample>) {
         if self.is_irreplaceable {
-            (self.headway, self.slowest) = (Some(Instant::now()), self.slowest.max(took));
+            self.headway = Some(Instant::now());
+            sample.into_iter().for_each(|it| self.pace.learn(it));
             self.stuck.clear_device();
         }
     }
 
     /// Takes note of the calls that have come back.
     fn review(&mut self) -> &StuckCalls {
-        self.stuck.reap().into_iter().for_each(|took| self.handle_life(took));
+        self.stuck.reap().into_iter().for_each(|it| self.handle_life(Some(it)));
         &self.stuck
     }
 }

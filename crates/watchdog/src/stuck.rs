@@ -10,6 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::pace::Sample;
+
 /// Once this many files of a folder have hung, with no sign of life since, its other files are taken to hang too.
 const MAX_FILES_OF_FOLDER: usize = 8;
 /// The same for the device, which bounds the threads that are lost to untried files when all of it hangs.
@@ -32,7 +34,7 @@ pub enum Standing {
 struct Stuck {
     file: PathBuf,
     /// Yields how long the call took, once it is back.
-    back: Receiver<Duration>,
+    back: Receiver<Sample>,
     since: Instant,
     blames_file: bool,
     blames_device: bool,
@@ -70,7 +72,7 @@ impl StuckCalls {
         self.len() < MAX_CALLS && own.clone().min().zip(own.max()).is_some_and(has_rested)
     }
 
-    pub fn add(&mut self, file: &Path, back: Receiver<Duration>) {
+    pub fn add(&mut self, file: &Path, back: Receiver<Sample>) {
         let (file, since) = (file.to_owned(), Instant::now());
         self.0.push(Stuck { file, back, since, blames_file: true, blames_device: true });
     }
@@ -83,16 +85,17 @@ impl StuckCalls {
         self.0.iter_mut().for_each(|it| it.blames_device = false);
     }
 
-    /// Forgets the calls that are back, and gives the longest time that one took.
-    pub fn reap(&mut self) -> Option<Duration> {
+    /// Forgets the calls that are back, and gives how long they took.
+    pub fn reap(&mut self) -> Vec<Sample> {
         let mut answered = Vec::new();
         self.0.retain(|stuck| {
             let heard = stuck.back.try_recv();
+            let is_out = matches!(heard, Err(TryRecvError::Empty));
             answered.extend(heard.ok().map(|took| (took, stuck.file.clone())));
-            heard == Err(TryRecvError::Empty)
+            is_out
         });
         answered.iter().for_each(|(_, file)| self.clear_file(file));
-        answered.into_iter().map(|(took, _)| took).max()
+        answered.into_iter().map(|(took, _)| took).collect()
     }
 }
 

@@ -81,7 +81,7 @@ fn headway_extends_the_patience_without_limit() {
     let watchdog = Watchdog::irreplaceable();
     // As if it never stopped beating.
     watchdog.state.lock().headway = Some(Instant::now() + Duration::from_secs(3600));
-    let slowly = || thread::sleep(PATIENCE / 8 * MAX_SLACK * 2);
+    let slowly = || thread::sleep(PATIENCE / 8 * pace::MAX_SLACK * 2);
     assert_eq!(watchdog.attempt(&mut Helper::with_patience(PATIENCE / 8), slowly), Ok(()));
 }
 
@@ -113,4 +113,15 @@ fn a_mended_file_is_tried_though_others_keep_hanging() {
         tried.send(())
     });
     assert_eq!(trials.recv(), Ok(()));
+}
+
+#[test]
+fn a_device_that_has_hung_once_is_given_up_on_as_soon_the_next_time() {
+    let watchdog = Watchdog::irreplaceable();
+    let (release, _) = hang(&watchdog);
+    thread::sleep(PATIENCE * pace::MAX_SLACK);
+    drop(release);
+    wait_until(|| !watchdog.has_stuck_calls());
+    let slowly = || thread::sleep(PATIENCE * pace::MAX_SLACK * 3 / 4);
+    assert_eq!(watchdog.attempt(&mut Helper::with_patience(PATIENCE), slowly), Err(Unheard::BeganToHang));
 }
