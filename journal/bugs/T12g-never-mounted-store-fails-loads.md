@@ -1,5 +1,5 @@
 # T12g. A load fails, and does not wait, if the store has not been mounted since the agent started
-Status: open
+Status: fixed
 
 **Found by** a reading of what fixed bugs had left, by a model. [T12b](T12b-empty-mount-point.md) chose the exit code, but promise 17 says that loads wait.
 
@@ -22,7 +22,12 @@ But it harmed fleets in which one node has an empty store and the others are sou
 | `a_load_that_begins_just_before_a_mistyped_one_is_given_up_can_still_borrow` | 8.8 s | stopped at 78 s |
 | `one_sound_node_feeds_those_with_an_empty_mount_and_a_stale_mirror` | passed | failed |
 
-So it was dropped. Retrying the failed load in the agent would leave the relay as it is, and was not built.
-Like any wait, it would make a wrong digest on a new store hang, where 55530738's manual says that the load fails with 1.
+So it was dropped.
 
-**Test.** `test_so_is_one_that_has_not_been_mounted_since_the_agent_started`, which is expected to fail.
+**Fix.** The agent repeats the failed step, above the relay, for as long as the directory has no `.chainload/` (`crates/agent/src/loads/unmounted.rs`). The load says so at once.
+It looks for the mount twice a second, and asks its peers again every 10 s. A tag and a short digest wait as in an outage.
+
+**Test.** `test_so_is_one_that_has_not_been_mounted_since_the_agent_started`, with and without a stray file, which fails without the fix.
+
+**Cost.** Where nothing was ever published, and on a node that is run with an empty store, a wrong digest waits until `--timeout`.
+`prefetch` and `pin` check their version before they begin, and still fail at once.

@@ -83,11 +83,11 @@ def test_a_part_whose_holes_were_filled_outlasts_a_load_that_fits_beside_it(clus
     assert is_on_disk(agent, restored), "it was evicted"
 
 
-def with_less_ram_than_its_cap(cluster: Cluster) -> Agent:
+def with_less_ram_than_its_cap(cluster: Cluster, **flags: object) -> Agent:
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
     (ram := cluster.dir / "ram").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,mode=755", "none", ram], check=True)
-    return cluster.add_agent(ram_dir=ram, ram_size="100MB")
+    return cluster.add_agent(ram_dir=ram, ram_size="100MB", **flags)
 
 
 def fill_up(cluster: Cluster, agent: Agent, ref: str) -> "subprocess.Popen[str]":
@@ -117,6 +117,30 @@ def test_a_load_that_runs_out_fails_no_reader_of_a_cached_version(cluster: Clust
             load = fill_up(cluster, agent, other)
             assert starts(agent, cached, f"--only=f{file}"), "a cached part does not start"
             load.wait()
+
+
+def test_a_load_that_lacks_real_room_queues_behind_one_that_has_it(cluster: Cluster, held) -> None:
+    agent = with_less_ram_than_its_cap(cluster, store=held.url)
+    first, second = cluster.publish("a", {"w.bin": os.urandom(20 << 20)}), publish(cluster, "b", 20)
+    load = agent.spawn("run", first, "--", "true")
+    wait_until(lambda: '"fetching"' in agent.command("status", "--json").stdout)
+    assert agent.command("run", second, "--no-wait", "--", "true").returncode == 75
+    later = agent.spawn("run", second, "--", "true")
+    wait_until(lambda: '"queued"' in agent.command("status", "--json").stdout)
+    assert starts(agent, publish(cluster, "small", 1)), "what fits waits too"
+    assert shutil.disk_usage(cluster.dir / "ram").free > 20 << 20
+    held.release_all()
+    assert load.wait() == 0
+    later.wait()
+
+
+def test_neither_a_stalled_prefetch_nor_its_own_set_holds_a_reader_up(cluster: Cluster, held) -> None:
+    agent = with_less_ram_than_its_cap(cluster, store=held.url)
+    agent.command("prefetch", cluster.publish("a", {"w.bin": os.urandom(20 << 20)}), "--detach", check=True)
+    wait_until(lambda: '"fetching"' in agent.command("status", "--json").stdout)
+    assert starts(agent, publish(cluster, "b", 10), f"--with=c={publish(cluster, 'c', 10)}")
+    large = [publish(cluster, "d", 20), f"--with=e={publish(cluster, 'e', 20)}"]
+    assert agent.command("run", *large, "--timeout=100", "--", "true").returncode == 1
 
 
 def test_a_spread_version_needs_no_storage_after_a_part_has_risen(cluster: Cluster, gates: None) -> None:

@@ -6,7 +6,7 @@ use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::{Attributes, ShortRef};
 use chainload_relay::{Lookup, Relay};
-use chainload_store::{Store, StoreError, retrying};
+use chainload_store::{Store, StoreError, UNMOUNTED, retrying};
 use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
@@ -56,6 +56,11 @@ impl Resolver {
                 return Ok(model);
             }
             Ok(Err(error @ StoreError::Invalid(_))) => (RefusalKind::BadRequest, error.to_string()),
+            Ok(Err(StoreError::UnknownTag(_)))
+                if !text.contains("://") && self.store.may_be_unmounted().await =>
+            {
+                (outage, UNMOUNTED.into())
+            }
             Ok(Err(error)) if error.is_not_found() || matches!(error, StoreError::NotAtSource(_)) => {
                 (RefusalKind::UnknownVersion, error.to_string())
             }
@@ -107,6 +112,9 @@ impl Resolver {
             STORE_TIMEOUT
         };
         let trouble = match timeout(limit, self.store.candidates(short)).await {
+            Ok(Ok(published)) if published.is_empty() && self.store.may_be_unmounted().await => {
+                Some(StoreError::Unavailable { path: self.store.to_string(), cause: UNMOUNTED.into() })
+            }
             Ok(Ok(published)) => {
                 self.relay.note_good_listing();
                 known.extend(published);

@@ -320,6 +320,10 @@ impl Cache {
         self.ledger().versions.get(&version).is_some_and(|version| version.entries.iter().any(is_it))
     }
 
+    pub fn evictions(&self) -> u64 {
+        self.ledger().counters.evictions
+    }
+
     /// Every version that has a replica, however partial.
     pub fn digests(&self) -> Vec<Digest> {
         self.ledger().versions.keys().copied().collect()

@@ -71,6 +71,7 @@ pub use leases::{Offer, closing::is_leased, is_lease};
 pub use ledger::ranking::Prefetch;
 pub use load::fill::{Fill, SealError};
 pub use load::late_room::LateRoom;
+pub use load::rebuild::SparedBases;
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use pins::{is_emptied_at_boot, is_in_memory, is_lost_in_a_reboot};

@@ -7,6 +7,7 @@ import re
 import shutil
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -120,6 +121,38 @@ def test_a_node_with_memory_for_one_version_rebuilds_from_its_disk(training, clu
     first, second = training.publish(), training.publish()
     agent = training.agent(first, ram_size="5MB", disk_size="20MB", disk_dir=cluster.dir / "disk")
     assert training.load(second, agent) < 0.03
+
+
+def test_a_full_disk_keeps_the_base_until_the_next_step_is_rebuilt(training, cluster):
+    first, second = training.publish(), training.publish()
+    agent = training.agent(first, ram_size="6MB", disk_dir=cluster.dir / "disk", disk_size="6MB")
+
+    def is_on_disk(ref):
+        return any(it["model"] == ref and it["tiers"].get("disk") for it in json.loads(listing(agent)))
+
+    wait_until(lambda: is_on_disk(first))
+    training.expect_a_difference(and_chunks=True)
+    refuse = training.intercept
+    # Time for the backup to look for room.
+    training.intercept = lambda it: it.path.endswith("/0000000") and time.sleep(1) or refuse(it)
+    assert training.load(second, agent) < 0.06
+    wait_until(lambda: is_on_disk(second))
+
+
+def test_a_prefetch_that_yields_while_its_difference_comes_does_not_rest(training, cluster, capfd):
+    first, second, may_come = training.publish(), training.publish(), threading.Event()
+    agent = training.agent(first)
+    training.intercept = lambda it: (
+        ("/step1/" in it.path or it.path.endswith("/0000000")) and not may_come.wait()
+    )
+    agent.command("prefetch", second, "--detach", check=True)
+    for adapter in range(4):
+        time.sleep(0.5)
+        load(agent, cluster.publish(f"a{adapter}", {"w": bytes([adapter])}))
+    may_come.set()
+    said = capfd.readouterr().err
+    assert said.count("a prefetch yields") >= 2 and "a prefetch rests" not in said
+    agent.command("prefetch", second, "--timeout=100", check=True)
 
 
 def test_spent_differences_make_way_for_the_next(training):

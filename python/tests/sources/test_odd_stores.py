@@ -13,7 +13,7 @@ from urllib.parse import unquote
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, checkpoint, hanging, load
-from conftest import BINARY, Cluster, known_bug
+from conftest import BINARY, Cluster, known_bug, wait_until
 from server import Exchange, Server, served
 
 import chainload
@@ -150,7 +150,8 @@ def test_a_mount_point_with_nothing_on_it_is_named_as_the_cause(cluster):
     agent = cluster.add_agent(store=point)
     assert_fails(cluster.command("resolve", "m:prod", "--store", point), 1, "is empty")
     assert_fails(cluster.command("tag", ref, "prod", "--store", point), 1, "is empty")
-    assert_fails(agent.command("run", ref, "--", "true", stderr=subprocess.PIPE), 1, "is empty")
+    timed_out = agent.command("run", ref, "--timeout=10", "--", "true", stderr=subprocess.PIPE)
+    assert timed_out.returncode == 124 and "is empty" in timed_out.stderr
     assert "is empty" in agent.command("doctor").stdout
     assert "is empty" in cluster.command("versions", "--store", point).stderr
 
@@ -396,12 +397,23 @@ def test_so_is_one_that_is_unmounted_before_the_agent_has_read_it(cluster):
     assert load.wait() == 0
 
 
-def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster):
+@pytest.mark.parametrize("strays", [[], ["NOT_MOUNTED"]])
+def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster, strays):
     ref = cluster.publish("m", {"w": b"weights"})
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
     move_all(cluster.store, cluster.dir / "away")
-    code = cluster.add_agent().command("run", ref, "--timeout", "60", "--", "true").returncode
-    with known_bug("T12g", "it fails with 1."):
-        assert code == 124, f"it fails with {code}."
+    for name in strays:
+        (cluster.store / name).touch()
+    agent = cluster.add_agent()
+    runs = [agent.spawn("run", it, "--timeout=15", "--", "true") for it in (ref, ref[:14], "m:prod")]
+    assert [it.wait() for it in runs] == [124] * 3
+    load, mistyped = (agent.spawn("run", it, "--", "true") for it in (ref, "m@" + "0" * 64))
+    wait_until(lambda: agent.command("status", "--json").stdout.count("has no .chainload/") >= 2)
+    agent.process.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.process.pid, os.WUNTRACED)
+    move_all(cluster.dir / "away", cluster.store)
+    agent.process.send_signal(signal.SIGCONT)
+    assert (load.wait(), mistyped.wait()) == (0, 66)
 
 
 @pytest.mark.parametrize("folder", ["versions", "tags"])

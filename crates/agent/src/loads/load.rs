@@ -21,6 +21,7 @@ use super::{
     retries::Retries,
     rivals::Rivals,
     table::{LoadState, Step},
+    unmounted::once_mounted,
 };
 use crate::history::Recording;
 
@@ -147,8 +148,10 @@ impl Load {
             if needs_link {
                 rivals.until(false).await;
             }
+            let evictions = self.loader.cache.evictions();
             let fill = self.admit(manifest.clone(), placement, false).await?;
-            let has_begun_again = has_yielded && fill.held_bytes() == 0;
+            let has_evicted = self.loader.cache.evictions() > evictions;
+            let has_begun_again = has_yielded && !self.loader.has_work_for(&fill);
             tokio::select! {
                 // A reader may have come during admission, and fetches cannot be called back.
                 biased;
@@ -163,9 +166,9 @@ impl Load {
                 }
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
-            let has_bytes = fill.held_bytes() > 0;
-            // Its first chunks ever are headway, and no repeat.
-            let is_in_vain = has_begun_again && (had_bytes || !has_bytes);
+            let has_bytes = self.loader.has_work_for(&fill);
+            // Its first chunks ever are headway, and no repeat. With none, only its evictions can have been in vain.
+            let is_in_vain = has_begun_again && (had_bytes || !has_bytes && has_evicted);
             (has_yielded, had_bytes) = (true, had_bytes || has_bytes);
             drop(fill);
             // Or it and a job that comes and goes would evict each other in every gap.
@@ -232,17 +235,21 @@ impl Load {
             let cause = "that is a delta, and no model";
             return Err(self.loader.refusal(RefusalKind::UnknownVersion, &self.model, cause));
         }
-        let manifest = match self.loader.cache.manifest(self.model.digest) {
-            Some(manifest) => manifest,
-            None => {
-                self.enter(Step::Manifest);
-                self.loader.look_up(&self.model, self.asked).await?
-            }
+        let (store, waits_for) = (&self.loader.store, |waiting_for| self.enter(Step::Name { waiting_for }));
+        let look_up = |asked| async move {
+            let Some(manifest) = self.loader.cache.manifest(self.model.digest) else {
+                // A later try goes on saying what it waits for.
+                if asked == self.asked {
+                    self.enter(Step::Manifest);
+                }
+                return self.loader.manifest(&self.model, asked).await;
+            };
+            Ok(manifest)
         };
+        let manifest = once_mounted(store, self.asked, waits_for, look_up).await?;
         // One that was resumed goes on with what was admitted before.
         if self.part.get().is_none() {
-            self.loader
-                .verify_name(&self.model, |waiting_for| self.enter(Step::Name { waiting_for }))
+            once_mounted(store, self.asked, waits_for, |_| self.loader.verify_name(&self.model, waits_for))
                 .await?;
             let part = self.resolve(manifest.clone()).await?;
             _ = self.part.set(part.into());
@@ -313,6 +320,13 @@ impl Load {
     }
 
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
+        let waits_for =
+            |waiting_for| self.enter(Step::Queued { total_bytes: fill.total_bytes(), waiting_for });
+        once_mounted(&self.loader.store, self.asked, waits_for, |asked| self.try_to_complete(fill, asked))
+            .await
+    }
+
+    async fn try_to_complete(&self, fill: &Arc<Fill>, asked: Instant) -> Result<(), Refusal> {
         let mut retries = Retries::default();
         // More than one transfer only after a setback, or if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
         loop {
@@ -324,11 +338,9 @@ impl Load {
             let moved = tokio::select! {
                 biased;
                 never = self.measure_speed() => match never {},
-                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved,
+                moved = self.loader.fill(&self.model, asked, fill.clone()) => moved,
             };
-            self.loader
-                .unless_unmounted(&self.model, moved.or_else(|setback| retries.allow(setback)))
-                .await?;
+            moved.or_else(|setback| retries.allow(setback))?;
         }
     }
 

@@ -78,32 +78,8 @@ impl Loader {
         if let Some(manifest) = self.cache.manifest(model.digest) {
             return Ok(manifest);
         }
-        self.unless_unmounted(model, self.manifest(model, asked).await).await
-    }
-
-    /// A digest proves a version's bytes, but not its name. This is the one check of that.
-    pub(super) async fn verify_name(
-        &self,
-        model: &ModelRef,
-        waits_for: impl Fn(String),
-    ) -> Result<(), Refusal> {
-        let outcome = self.relay.verify_name(model, waits_for).await.map_err(|error| {
-            let kind = match error {
-                StoreError::UnknownVersion(_) => RelayError::UnknownVersion,
-                StoreError::Denied { .. } => RelayError::Denied,
-                _ => RelayError::BadSource,
-            };
-            self.relay_failed(model, kind(format!("{error}; this node's store is {}", self.store)))
-        });
-        self.unless_unmounted(model, outcome).await
-    }
-
-    /// A mount point with nothing on it lacks every record and file, which says nothing of the version.
-    pub(super) async fn unless_unmounted<T>(
-        &self,
-        model: &ModelRef,
-        outcome: Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
+        let outcome = self.manifest(model, asked).await;
+        // A mount point with nothing on it lacks every record, which says nothing of the version.
         if let Err(Refusal { kind: RefusalKind::UnknownVersion | RefusalKind::BadSource, .. }) = outcome
             && let Err(trouble) = self.store.check_is_mounted().await
         {
@@ -112,7 +88,27 @@ impl Loader {
         outcome
     }
 
-    async fn manifest(self: &Arc<Self>, model: &ModelRef, asked: Instant) -> Result<Arc<Manifest>, Refusal> {
+    /// A digest proves a version's bytes, but not its name. This is the one check of that.
+    pub(super) async fn verify_name(
+        &self,
+        model: &ModelRef,
+        waits_for: impl Fn(String),
+    ) -> Result<(), Refusal> {
+        self.relay.verify_name(model, waits_for).await.map_err(|error| {
+            let kind = match error {
+                StoreError::UnknownVersion(_) => RelayError::UnknownVersion,
+                StoreError::Denied { .. } => RelayError::Denied,
+                _ => RelayError::BadSource,
+            };
+            self.relay_failed(model, kind(format!("{error}; this node's store is {}", self.store)))
+        })
+    }
+
+    pub(super) async fn manifest(
+        self: &Arc<Self>,
+        model: &ModelRef,
+        asked: Instant,
+    ) -> Result<Arc<Manifest>, Refusal> {
         let fetch = |loader: Arc<Self>, model| async move {
             loader
                 .relay
@@ -188,7 +184,7 @@ impl Loader {
     async fn try_to_transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
         // The relay reads these beside its fetches.
         let raced = if self.restore_from_peers { fill.on_disk() } else { ChunkSet::default() };
-        let beside_disk = !raced.is_empty();
+        let (beside_disk, bases) = (!raced.is_empty(), fill.spare_bases());
         let restored_bytes = tokio::select! {
             restored = fill.restore_except(raced) => restored.map_err(|error| self.tier_failed(&model, &error))?,
             never = self.slow_disk.watch(&fill), if !self.restore_from_peers => match never {},
@@ -196,7 +192,7 @@ impl Loader {
         if fill.is_complete() {
             return Ok(());
         }
-        self.rebuild_or(&model, &fill, || self.fetch(&model, &fill, restored_bytes, beside_disk)).await
+        self.rebuild_or(&model, &fill, bases, || self.fetch(&model, &fill, restored_bytes, beside_disk)).await
     }
 
     async fn fetch(

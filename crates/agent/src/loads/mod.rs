@@ -15,6 +15,7 @@ mod rivals;
 mod shared;
 mod slow_disk;
 mod table;
+mod unmounted;
 
 pub use link_rates::LinkRates;
 pub use load::Load;

@@ -5,7 +5,7 @@
 
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
-use chainload_cache::{Cache, Fill, Priority};
+use chainload_cache::{Cache, Fill, Priority, SparedBases};
 use chainload_client::{ModelRef, Refusal};
 use chainload_delta::Step;
 use chainload_model::Digest;
@@ -33,19 +33,24 @@ impl Loader {
         &self,
         model: &ModelRef,
         fill: &Fill,
+        bases: SparedBases<'_>,
         fetch: impl Fn() -> F,
     ) -> Result<(), Refusal> {
-        let Some(patience) = self.patience_for(model, fill) else { return fetch().await };
-        let mut search = pin!(self.find_way(model, fill));
-        let way = match timeout(patience, &mut search).await {
+        let Some(patience) = self.patience_for(model, fill) else {
+            drop(bases);
+            return fetch().await;
+        };
+        let mut search = pin!(async move { Some((self.find_way(model, fill).await?, bases)) });
+        let (way, bases) = match timeout(patience, &mut search).await {
             Ok(None) => return fetch().await,
-            Ok(Some(way)) => way,
+            Ok(Some(found)) => found,
             Err(_) => tokio::select! {
-                Some(way) = search => way,
+                Some(found) = search => found,
                 outcome = fetch() => return outcome,
             },
         };
         self.rebuild(model, fill, &way).await.map_err(|error| self.tier_failed(model, &error))?;
+        drop(bases);
         if fill.is_complete() { Ok(()) } else { fetch().await }
     }
 
@@ -89,12 +94,23 @@ impl Loader {
         Some(steps)
     }
 
+    /// Whether the node has any chunk of it, or of a delta, which may be its own.
+    pub(super) fn has_work_for(&self, fill: &Fill) -> bool {
+        fill.held_bytes() > 0 || self.cache.differences().into_iter().any(|it| self.held_bytes(it) > 0)
+    }
+
     fn held_bytes(&self, version: Digest) -> u64 {
         self.cache.manifest(version).map_or(0, |manifest| manifest.bytes_of(&self.cache.held(version)))
     }
 
     async fn rebuild(&self, model: &ModelRef, fill: &Fill, way: &[Difference]) -> io::Result<()> {
-        let _linger = Linger(self.cache.clone(), way.iter().map(|it| it.patches.digest).collect());
+        let linger = Linger(self.cache.clone(), way.iter().map(|it| it.patches.digest).collect());
+        // A prefetch that yields comes back for them.
+        let (mut loads, digest) = (self.table.watch(), model.digest);
+        tokio::spawn(async move {
+            _ = loads.wait_for(|all| all.values().all(|it| it.model.digest != digest)).await;
+            drop(linger);
+        });
         let (began, base) = (Instant::now(), way[way.len() - 1].base);
         let priority = if fill.is_for_a_reader() { Priority::Reader } else { Priority::Prefetch };
         let fills = try_join_all(way.iter().map(|step| self.load_difference(step, priority))).await;

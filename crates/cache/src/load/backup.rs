@@ -422,7 +422,8 @@ fn find_bases(ledger: &SharedLedger) -> Vec<ReplicaId> {
 }
 
 fn is_restoring(version: &Version) -> bool {
-    version.in_memory().any(|entry| entry.is_loading() && !entry.replica.is_restored.load(Relaxed))
+    let may_copy = |it: &Replica| !it.is_restored.load(Relaxed) || it.rebuilders.load(Relaxed) > 0;
+    version.in_memory().any(|entry| entry.is_loading() && may_copy(&entry.replica))
 }
 
 fn is_name_restoring(ledger: &Ledger, id: ReplicaId) -> bool {

@@ -6,7 +6,7 @@ pub(crate) mod fill;
 pub(crate) mod late_room;
 pub(crate) mod race;
 mod real_room;
-mod rebuild;
+pub(crate) mod rebuild;
 pub(crate) mod restore;
 pub(crate) mod rise;
 pub(crate) mod slot;

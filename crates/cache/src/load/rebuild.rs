@@ -2,7 +2,7 @@
 //! is verified.
 //!
 //! A difference is a hidden version. It takes only free room, is the first to give that up, and is not written to disk
-//! a second time. Nothing keeps the base in place: what has gone is left for the network.
+//! a second time. Only backups spare the base: what has gone is left for the network.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -44,7 +44,22 @@ enum Held {
     FromDisk(VerifiedChunk),
 }
 
+/// While it lives, no backup evicts from the disk what its load may rebuild from.
+pub struct SparedBases<'a>(&'a Fill);
+
+impl Drop for SparedBases<'_> {
+    fn drop(&mut self) {
+        self.0.replica().rebuilders.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Fill {
+    /// Due before [`Self::restore`], until which they are spared anyway.
+    pub fn spare_bases(&self) -> SparedBases<'_> {
+        self.replica().rebuilders.fetch_add(1, Relaxed);
+        SparedBases(self)
+    }
+
     /// Rebuilds every missing chunk that it can, and returns their bytes. `steps` has the newest first. Only the
     /// target's errors are errors. Drop the future to stop.
     pub async fn rebuild(&self, base: Digest, steps: Vec<Step>) -> io::Result<u64> {

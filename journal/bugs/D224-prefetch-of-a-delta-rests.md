@@ -1,0 +1,15 @@
+# D224. A prefetch of a delta rested, though nothing was undone
+Status: fixed
+
+**Found by** a separate test of 0.4.0.
+
+**How it showed.** Beside a small load every 2 s, a delta of 4.5 MB was unfinished after 150 s, where 34 MB took 35 s.
+
+**Cause.** A prefetch that yielded twice with no chunk of its version rested, for ever longer. A version has none until its delta is whole.
+
+**Fix.** It rests only if it has lost what it had, or has evicted something and gained nothing. A delta's chunks count as its own.
+A delta was also dropped 60 s after each yield, whole or not. That minute now begins when the version's last load ends.
+
+**Test.** `test_a_prefetch_that_yields_while_its_difference_comes_does_not_rest`, which fails without the fix.
+
+**Cost.** While the node holds another version's delta, a prefetch that should rest does not.
