@@ -11,4 +11,7 @@ Status: fixed
 
 **Test.** `a_long_outage_does_not_make_a_read_outlast_it_by_minutes`, in `stall.rs`. Without the fix the read was kept for 256 s.
 
+**It bred a hang,** which a separate test found. A gateway that gave `.chainload/` at once, and weights after 30 s, was never read; 0.4.0 took 145 s. The agent's own reads of the version's record counted as overtaking the dropped read, which then proved nothing.
+Now ranges and the store's own files each have their limit. `slow_weights_are_learnt_though_the_stores_own_files_come_at_once` shows it.
+
 **Cost.** A store whose reads take over 24 s, and whose small requests do not, is now learnt only by that last rule.

@@ -36,7 +36,8 @@ pub struct Remote {
     name: String,
     client: Client,
     read_only: bool,
-    stall_timeout: Arc<StallTimeout>,
+    /// For the store's own files, and for ranges of a model's. A gateway may be quick with the one, and slow with the other.
+    stall_timeouts: [Arc<StallTimeout>; 2],
 }
 
 impl Remote {
@@ -65,7 +66,7 @@ impl Remote {
             name,
             client,
             read_only,
-            stall_timeout: StallTimeout::new().into(),
+            stall_timeouts: std::array::from_fn(|_| StallTimeout::new().into()),
         })
     }
 
@@ -160,13 +161,14 @@ impl Remote {
         let unavailable = |cause: String| StoreError::Unavailable { path: path.to_string(), cause };
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
-        let mut timer = self.stall_timeout.start();
+        let stall_timeout = &self.stall_timeouts[usize::from(range.is_some())];
+        let mut timer = stall_timeout.start();
         let mut request =
             if range.is_some() { self.request(path.clone(), range) } else { self.look_up(path) };
         let answer = match timer.wait(&mut request, || self.probe()).await {
             Ok(answer) => answer?,
             Err(waited) => {
-                self.stall_timeout.follow(waited, request.map(is_answer));
+                stall_timeout.follow(waited, request.map(is_answer));
                 return Err(stalled(waited));
             }
         };
@@ -178,8 +180,7 @@ impl Remote {
                 Ok(Some(piece)) => piece.map_err(failed)?,
                 Ok(None) => break,
                 Err(waited) => {
-                    self.stall_timeout
-                        .follow(waited, async move { matches!(body.next().await, Some(Ok(_))) });
+                    stall_timeout.follow(waited, async move { matches!(body.next().await, Some(Ok(_))) });
                     return Err(stalled(waited));
                 }
             };

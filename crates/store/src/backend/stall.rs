@@ -37,7 +37,7 @@ const SECOND_LOOK: Duration = Duration::from_millis(300);
 /// How long the first dropped read is followed. It doubles each time that none is answered.
 const LEAST_FOLLOWING: Duration = Duration::from_secs(60);
 
-/// Shared by all reads of one store. It grows, so that a store that is always slow stays readable.
+/// Shared by a store's reads of one kind. It grows, so that a store that is always slow stays readable.
 pub struct StallTimeout {
     limit_ms: AtomicU64,
     /// No read is dropped sooner. Zero unless the store has lately proved to need it.

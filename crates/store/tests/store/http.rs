@@ -218,6 +218,22 @@ async fn a_store_that_is_always_slow_to_answer_is_learnt() {
 }
 
 #[tokio::test]
+async fn slow_weights_are_learnt_though_the_stores_own_files_come_at_once() {
+    let server = Server::start(&[]).await;
+    let published = publish(&open(&server.root.path().join("models")), "ten", "m").await;
+    for _ in 0..4 {
+        server.script.lock().faults = [Fault::AnswerAfter(Duration::from_secs(26))].into();
+        if server.store.read("ten", 1, 1).await.is_ok() {
+            return;
+        }
+        for _ in 0..3 {
+            server.store.manifest(&published).await.unwrap();
+        }
+    }
+    panic!("every read is dropped");
+}
+
+#[tokio::test]
 async fn a_silent_read_that_nothing_overtakes_is_awaited_but_not_for_ever() {
     let (late, never) = (Duration::from_secs(4), Duration::from_secs(3600));
     let read_after = async |delay| {
