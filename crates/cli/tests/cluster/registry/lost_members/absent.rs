@@ -212,7 +212,8 @@ fn a_running_node_that_is_cut_off_from_an_emptied_etcd_is_never_left_out_in_sile
         std::thread::sleep(std::time::Duration::from_millis(500));
     }
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
-    assert_eq!(outcome(&cluster, 0, &["ls", "--nodes=node-0-0,node-1-0"])?.0, 1);
+    let (code, said) = outcome(&cluster, 0, &["ls", "--nodes=node-0-0,node-1-0"])?;
+    assert!(code == 0 && said.contains("1 of 2"), "{said}");
     Ok(())
 }
 
