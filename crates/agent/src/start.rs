@@ -105,6 +105,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     tokio::spawn(crate::history::keep_objecting(
         uses.clone(),
         agent.cache.clone(),
+        agent.reporter.servers.clone(),
         agent.resolver.store.clone(),
     ));
     uses.clone().keep_sealed(socket.seal());

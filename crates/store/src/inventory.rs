@@ -13,11 +13,11 @@ use crate::{
     Store, StoreError, Tag, VersionRecord,
     backend::Backend,
     confirmation::Confirmation,
-    gc::Mark,
+    gc::{Clock, Mark},
     layout::{OWN_FOLDER, record_path},
     location::is_note,
     retry::retrying,
-    sweep::{LIFE_SECONDS, unix_seconds},
+    sweep::LIFE_SECONDS,
 };
 
 const RECORDS_IN_FLIGHT: usize = 16;
@@ -54,6 +54,7 @@ pub struct Entries {
     pub denial: Option<StoreError>,
     /// The stored record, if it has [`Mark::Freed`].
     freed: Option<VersionRecord>,
+    pub clock: Clock,
 }
 
 impl Entries {
@@ -65,7 +66,8 @@ impl Entries {
     /// The record of a freed version that somebody may yet write anew, having looked just before the mark landed.
     /// Such a one has left a confirmation first, and is waited for as long as a sweep is.
     pub fn contested(&self) -> Option<&VersionRecord> {
-        let is_recent = |it: &&Confirmation| unix_seconds().saturating_sub(it.unix_seconds()) < LIFE_SECONDS;
+        let is_recent =
+            |it: &&Confirmation| self.clock.earliest().saturating_sub(it.unix_seconds()) < LIFE_SECONDS;
         let mut recent = self.confirmations.iter().filter(is_recent);
         self.freed.as_ref().filter(|stored| recent.any(|it| it.overrules(stored)))
     }

@@ -1,5 +1,7 @@
 //! Paths in a store: where our own files lie, and what a path leads to. No I/O.
 
+use std::sync::LazyLock;
+
 use chainload_model::{Digest, ModelRef};
 use object_store::path::Path;
 
@@ -10,6 +12,10 @@ pub const DEFAULT_CHUNK_BYTES: u32 = 4 << 20;
 
 pub const OWN_FOLDER: &str = ".chainload";
 pub const UPLOADS: &str = "chainload-uploads";
+/// Ends the name of each upload's folder that this process makes. Containers share process ids.
+pub static UPLOADER: LazyLock<u64> = LazyLock::new(|| u64::from_le_bytes(crate::random()));
+/// Of any time since 2001. People's own folders have shorter numbers, as in `2025-06`.
+const NANOS_DIGITS: usize = 19;
 const SCHEMES: [&str; 3] = ["hf://", "oci://", "oci+http://"];
 
 /// Refuses `..`, so that no record can send an agent outside the store.
@@ -63,7 +69,7 @@ pub fn is_upload(path: &str) -> bool {
 /// In Unix seconds.
 pub fn upload_began(path: &str) -> Option<u64> {
     let time = |part: &str| {
-        let (nanos, pid) = part.split_once('-')?;
+        let (nanos, pid) = part.split_once('-').filter(|it| it.0.len() >= NANOS_DIGITS)?;
         pid.parse::<u128>().and(nanos.parse::<u128>()).ok()
     };
     let nanos = path.strip_prefix(UPLOADS)?.strip_prefix('/')?.split('/').skip(1).find_map(time)?;

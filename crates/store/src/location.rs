@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use chainload_model::{Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{is_source, parse_path, record_path};
+use crate::layout::{is_source, is_upload, parse_path, record_path};
 
 const MAX_FOLDER_BYTES: usize = 4096;
 const NOTE_DIGITS: usize = 16;
@@ -21,6 +21,9 @@ pub struct Location {
     /// Where in the store the folder's links led when it was published.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub targets: BTreeMap<String, String>,
+    /// It has an upload's name, but its publisher found the files there, and they may be anybody's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_place: bool,
 }
 
 impl Location {
@@ -33,6 +36,13 @@ impl Location {
         }
     }
 
+    /// Whether Chainload wrote its files.
+    pub(crate) fn is_upload(&self) -> bool {
+        !self.in_place
+            && is_upload(&self.folder)
+            && !self.folder.rsplit_once('/').is_some_and(|it| is_upload(it.0))
+    }
+
     /// The path and the bytes of its note. The one follows from the other.
     pub(crate) fn note(&self, model: &ModelRef) -> (String, Vec<u8>) {
         let bytes = serde_json::to_vec(self).expect("a place is plain data");
@@ -40,7 +50,7 @@ impl Location {
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
-        let Self { folder, elsewhere, targets } = self;
+        let Self { folder, elsewhere, targets, .. } = self;
         if folder.len() > MAX_FOLDER_BYTES {
             return Err("its folder's name is too long".to_owned());
         }

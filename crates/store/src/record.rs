@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Confirmation, Location, StoreError, is_source, layout::is_upload};
+use crate::{Confirmation, Location, StoreError, is_source};
 
 /// About 200 bytes for each link, and for each file of an OCI artifact.
 pub const MAX_RECORD_BYTES: usize = 4 << 20;
@@ -63,7 +63,7 @@ impl VersionRecord {
     }
 
     pub fn has_upload(&self) -> bool {
-        self.places().any(|place| is_upload(&place.folder))
+        self.places().any(Location::is_upload)
     }
 
     pub(crate) fn first_published(&self) -> u64 {

@@ -8,11 +8,11 @@ use chainload_model::ModelRef;
 use crate::{
     Store, StoreError, VersionRecord,
     confirmation::Confirmation,
-    gc::Mark,
+    gc::{Clock, Mark},
     layout::{is_upload, record_path},
     locate::is_loss,
     retry::retrying,
-    sweep::{Lookout, unix_seconds},
+    sweep::Lookout,
     turn::Turn,
 };
 
@@ -87,11 +87,12 @@ impl Store {
         model: &ModelRef,
         stored: &VersionRecord,
         judged: &VersionRecord,
+        clock: Clock,
     ) -> Result<VersionRecord, StoreError> {
         // The listing may be older than the record, whose last confirmation tells this retirement from the one before.
         let known = [stored, judged].into_iter().flat_map(|it| it.confirmations.iter().flatten().cloned());
         let judged = VersionRecord { confirmations: Some(known.collect()), ..judged.clone() };
-        let retired = || VersionRecord { retired_unix_seconds: Some(unix_seconds()), ..judged.clone() };
+        let retired = || VersionRecord { retired_unix_seconds: Some(clock.now()), ..judged.clone() };
         self.change_record(model, &[Mark::Freed], |old| if old == *stored { retired() } else { old }).await
     }
 

@@ -19,6 +19,7 @@ use crate::{
     Store, StoreError,
     backend::{Backend, replace},
     blocking,
+    gc::Clock,
     layout::{OWN_FOLDER, upload_began},
     retry::retrying,
 };
@@ -37,6 +38,8 @@ const SPARES: [&str; 2] = [".spare-end", ".spare"];
 /// `gc`'s side.
 pub struct Sweep<'a> {
     store: &'a Store,
+    /// A sweep that is dated too late only holds up publishers for longer.
+    clock: Clock,
     paths: BTreeSet<String>,
     name: Mutex<String>,
     /// The announced path of each request that has had no clear answer, and so may yet land.
@@ -56,11 +59,12 @@ impl<'a> Sweep<'a> {
     /// `work` may [delete](Self::delete) these paths.
     pub async fn around<T>(
         store: &'a Store,
+        clock: Clock,
         paths: BTreeSet<String>,
         work: impl AsyncFnOnce(&Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let (name, unsettled) = Default::default();
-        let sweep = Self { store, paths, name, unsettled };
+        let sweep = Self { store, clock, paths, name, unsettled };
         sweep.renew(&sweep.paths).await?;
         let renewals = async {
             loop {
@@ -79,7 +83,7 @@ impl<'a> Sweep<'a> {
         sweep.end(name).await?;
         let names = names(store).await?;
         let has_ended = |name: &str| name.contains(['.', '#']) || names.contains(&format!("{name}.done"));
-        for old in names.iter().filter(|it| age(it) > KEPT_SECONDS && has_ended(it)) {
+        for old in names.iter().filter(|it| age(it, clock.earliest()) > KEPT_SECONDS && has_ended(it)) {
             _ = store.delete_once(&path(old)).await;
         }
         outcome
@@ -127,7 +131,7 @@ impl<'a> Sweep<'a> {
 
     pub fn check(&self) -> Result<(), StoreError> {
         let name = self.name.lock();
-        if age(&name) < LIFE_SECONDS / 2 {
+        if age(&name, self.clock.latest()) < LIFE_SECONDS / 2 {
             return Ok(());
         }
         Err(StoreError::Unavailable {
@@ -138,7 +142,7 @@ impl<'a> Sweep<'a> {
 
     /// Gives the name that it had.
     async fn renew(&self, paths: &BTreeSet<String>) -> Result<String, StoreError> {
-        let name = format!("{}-{:016x}", unix_seconds(), fastrand::u64(..));
+        let name = format!("{}-{:016x}", self.clock.latest(), fastrand::u64(..));
         self.post(
             &name,
             BTreeSet::from_iter(paths.iter().flat_map(|it| marks_of(it))).into_iter().flatten().collect(),
@@ -178,7 +182,11 @@ impl<'a> Lookout<'a> {
     pub async fn post(store: &'a Store) -> Result<Self, StoreError> {
         let names = names(store).await?;
         let past = names.iter().filter(|it| names.contains(&format!("{it}.done"))).cloned().collect();
-        Ok(Self { store, past, lapsed: names.into_iter().filter(|it| age(it) >= LIFE_SECONDS).collect() })
+        Ok(Self {
+            store,
+            past,
+            lapsed: names.into_iter().filter(|it| age(it, unix_seconds()) >= LIFE_SECONDS).collect(),
+        })
     }
 
     /// Runs `write`, and fails if `gc` may have changed any of `paths` since the lookout was posted, or still may.
@@ -245,8 +253,8 @@ fn began(name: &str) -> Option<u64> {
     name.split_once('-')?.0.parse().ok()
 }
 
-fn age(name: &str) -> u64 {
-    unix_seconds().saturating_sub(began(name).unwrap_or(0))
+fn age(name: &str, now: u64) -> u64 {
+    now.saturating_sub(began(name).unwrap_or(0))
 }
 
 /// The second is for a store that ignores letter case.

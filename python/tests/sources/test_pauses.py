@@ -134,3 +134,10 @@ def test_gc_does_not_wait_at_each_folder_for_a_node_that_is_excused(cluster: Clu
         == 0
     )
     assert "@" not in cluster.command("versions", "--store", cluster.store, check=True).stdout
+
+
+def test_the_grace_goes_by_the_stores_clock(cluster: Cluster) -> None:
+    ref, gc = cluster.publish("m", FILES), ["gc", "--keep=0", "--without-fleet", "--json"]
+    for days, fate in [(-8, "retire"), (0, "wait"), (8, "wait")]:
+        outcome = run_paused(cluster, *gc, at="", meanwhile="true", seconds=days * 86_400)
+        assert [(it["model"], it["fate"]) for it in json.loads(outcome.stdout)] == [(ref, fate)]

@@ -118,7 +118,7 @@ pub fn status_seeds() -> Vec<Vec<u8>> {
 fn catalog(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
     let record = VersionRecord::decode(bytes).inspect(|record| {
-        for Location { folder, elsewhere, targets } in record.fallbacks.iter().chain([&record.location]) {
+        for Location { folder, elsewhere, targets, .. } in record.fallbacks.iter().chain([&record.location]) {
             assert!(stays_inside(folder), "{folder:?}");
             assert!(elsewhere.values().all(|place| is_source(place) && stays_inside(place)), "{elsewhere:?}");
             assert!(targets.values().all(|place| stays_inside(place)), "{targets:?}");

@@ -14,6 +14,7 @@ use chainload_store::{Store, StoreError};
 use tokio::time::sleep;
 
 use super::Uses;
+use crate::servers::Servers;
 
 /// A record is read again after a quarter of the time for which the version has been watched, within these bounds.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
@@ -28,11 +29,13 @@ struct Watched {
     objection: Option<File>,
 }
 
-pub async fn keep_objecting(uses: Arc<Uses>, cache: Cache, store: Store) {
+pub async fn keep_objecting(uses: Arc<Uses>, cache: Cache, servers: Servers, store: Store) {
     let mut all = BTreeMap::<ModelRef, Watched>::new();
     while store.takes_objections() {
         sleep(LEAST_PAUSE).await;
-        let (now, cached) = (Instant::now(), cache.models());
+        let (now, mut cached) = (Instant::now(), cache.models());
+        // A released server's version may have been evicted.
+        cached.extend(servers.list().into_iter().map(|it| it.model));
         for model in &cached {
             all.entry(model.clone()).or_insert(Watched {
                 since: now,

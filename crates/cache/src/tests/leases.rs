@@ -181,3 +181,19 @@ async fn naming_the_holders_neither_spoils_an_offer_nor_passes_for_a_lease() {
     }
     offers.join().unwrap();
 }
+
+#[tokio::test]
+async fn a_weak_lease_has_no_flock_and_keeps_what_a_reader_has_open_but_not_what_the_agent_sends() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let reader = model.load(&cache).await;
+    let opened = std::fs::File::open(&model.places(&reader.dir)[0]).unwrap();
+    chainload_process::keeper_locks::weaken(&reader.lease).unwrap();
+    let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&reader.lease));
+    std::fs::File::open(path).unwrap().try_lock().unwrap();
+    let _sending = cache.ledger().versions[&model.digest()].replicas()[0].extent(0).unwrap();
+    assert!(cache.ledger().evict_version(model.digest()).is_err());
+    drop(opened);
+    assert!(cache.ledger().evict_version(model.digest()).unwrap());
+    assert_eq!(cache.served().unwrap(), [model.digest()].into());
+}

@@ -133,16 +133,17 @@ fn publish_once(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
         Claimed::Published(model) => return Ok((model, Job::of(0))),
         Claimed::Ours(claim) => claim,
     };
-    thread::scope(|scope| {
-        let (_working, done) = tokio::sync::oneshot::channel::<()>();
-        scope.spawn(|| {
-            args.with_store(async |store| {
-                claim.keep_during(&store, done).await;
-                Ok(())
-            })
-        });
-        publish_by_commit(args, name)
-    })
+    let (outcome, was_overtaken) = thread::scope(|scope| {
+        let (working, done) = tokio::sync::oneshot::channel::<()>();
+        let keeper = scope.spawn(|| args.with_store(async |store| Ok(claim.keep_during(&store, done).await)));
+        let outcome = publish_by_commit(args, name);
+        drop(working);
+        (outcome, matches!(keeper.join(), Ok(Ok(true))))
+    });
+    // Whoever has taken over has cleared our copy away.
+    let is_published =
+        || matches!(args.with_store(async |it| it.published_from(&args.path).await), Ok(Some(_)));
+    if outcome.is_err() && (was_overtaken || is_published()) { publish_once(args, name) } else { outcome }
 }
 
 /// A copy from the hub is published under its commit first, so that the store can say which one its branch was at.

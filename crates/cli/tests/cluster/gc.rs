@@ -139,7 +139,7 @@ fn a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit() -> Result
     assert!(output.status.success(), "{output:?}");
     let sweeps = store.path().join(".chainload/sweeps");
     let modes = sweeps.read_dir()?.flatten().map(|it| it.path()).chain([sweeps]).flat_map(|it| it.metadata());
-    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 4, 4, 5]);
+    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 4, 4, 4, 5]);
     Ok(())
 }
 

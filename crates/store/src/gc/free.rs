@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{Fate, Mark, Reason, Verdict, survey::Surveyor};
 use crate::{
     PublishedVersion, Store, StoreError,
-    layout::{OWN_FOLDER, is_upload, manifest_path, record_path, stamps_path},
+    layout::{OWN_FOLDER, manifest_path, record_path, stamps_path},
     retry::retrying,
     sweep::Sweep,
 };
@@ -86,6 +86,7 @@ impl Store {
         if leaving.is_empty() {
             return Ok(done);
         }
+        let clock = surveyor.clock;
         let work = async |sweep: &Sweep<'_>| {
             let trails = self.entries("trails").await?;
             surveyor.look_again().await?;
@@ -97,7 +98,7 @@ impl Store {
             }
             Ok(done)
         };
-        Sweep::around(self, paths, work).await
+        Sweep::around(self, clock, paths, work).await
     }
 
     /// Due once the `verdicts` have reached their reader. Until then, every run lists their unneeded paths again.
@@ -143,7 +144,7 @@ impl Store {
         let deletions = stream::iter(&announced).map(|it| delete(it, it));
         let sizes: Vec<_> = deletions.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
         *bytes += sizes.iter().sum::<u64>();
-        for place in freed.places().filter(|it| is_upload(&it.folder) && leftovers.hold.is_none()) {
+        for place in freed.places().filter(|it| it.is_upload() && leftovers.hold.is_none()) {
             self.delete_empty_tree(&format!("{}/", place.folder));
         }
         // The rest may come into use again, but a version loads without any of it.

@@ -3,7 +3,9 @@
 //! A run first fixes its candidates. Each decision then rests on a recent [`survey`], which can only take
 //! candidates away. Only what Chainload wrote is ever deleted: see [`free`], and [`need`] for which files may go.
 
+mod abandoned;
 mod aside;
+mod clock;
 mod free;
 mod kept;
 mod marks;
@@ -17,9 +19,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use chainload_model::ModelRef;
 
-pub(crate) use self::marks::Mark;
 pub use self::rule::{Fate, Policy, Reason, Unneeded, Verdict};
 use self::survey::{Ask, Surveyor};
+pub(crate) use self::{clock::Clock, marks::Mark};
 use crate::{
     PublishedVersion, Store, StoreError,
     retry::retrying,
@@ -33,7 +35,7 @@ impl Store {
     }
 
     pub async fn plan_gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
-        let surveyor = Surveyor::start(self, policy, ask).await?;
+        let surveyor = Surveyor::start(self, Clock::default(), policy, ask).await?;
         let mut verdicts = surveyor.verdicts().to_vec();
         for Verdict { version, unneeded, .. } in verdicts.iter_mut().filter(|it| it.fate == Fate::Free) {
             *unneeded = surveyor.leftovers(&version.model).list(self, &version.record).await?;
@@ -48,7 +50,8 @@ impl Store {
 
     /// `ask` is called for every survey. [`Self::end_gc`] must follow.
     pub async fn gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
-        let mut surveyor = Surveyor::start(self, policy, ask).await?;
+        self.check_is_mounted().await?;
+        let mut surveyor = Surveyor::start(self, Clock::of(self).await?, policy, ask).await?;
         self.close_all(&mut surveyor).await?;
         // What is needed again should not wait for the deletions. To retire takes the room that they make.
         let mut done = BTreeMap::new();
@@ -86,7 +89,7 @@ impl Store {
     async fn mark(&self, verdict: &mut Verdict, surveyor: &Surveyor<'_>) -> Result<(), StoreError> {
         let PublishedVersion { model, record, .. } = &mut verdict.version;
         if verdict.fate == Fate::Retire {
-            *record = self.retire(model, surveyor.stored_record(model), record).await?;
+            *record = self.retire(model, surveyor.stored_record(model), record, surveyor.clock).await?;
             if record.retired_unix_seconds.is_none() {
                 verdict.fate = Fate::Keep(Reason::InUse);
             }

@@ -13,7 +13,7 @@ use chainload_model::ModelRef;
 use tokio::time::Instant;
 
 use super::{
-    Fate, Policy, Reason, Verdict,
+    Clock, Fate, Policy, Reason, Verdict,
     kept::{Kept, Memory},
     rule,
     unneeded::Leftovers,
@@ -33,6 +33,7 @@ pub type Ask<'a> = &'a mut dyn FnMut(&[Verdict], &mut Policy);
 
 pub struct Surveyor<'a> {
     store: &'a Store,
+    pub clock: Clock,
     policy: Policy,
     ask: Ask<'a>,
     verdicts: Vec<Verdict>,
@@ -47,10 +48,16 @@ pub struct Surveyor<'a> {
 }
 
 impl<'a> Surveyor<'a> {
-    pub async fn start(store: &'a Store, policy: &Policy, ask: Ask<'a>) -> Result<Self, StoreError> {
+    pub async fn start(
+        store: &'a Store,
+        clock: Clock,
+        policy: &Policy,
+        ask: Ask<'a>,
+    ) -> Result<Self, StoreError> {
         let policy = policy.clone();
         let (verdicts, entries, leftovers, memory, stale_at, took) = Default::default();
-        let mut surveyor = Self { store, policy, ask, leftovers, memory, verdicts, entries, stale_at, took };
+        let mut surveyor =
+            Self { store, clock, policy, ask, leftovers, memory, verdicts, entries, stale_at, took };
         surveyor.look_again().await?;
         warn_of_private(&surveyor.entries);
         Ok(surveyor)
@@ -96,8 +103,9 @@ impl<'a> Surveyor<'a> {
         }
         let urls = self.store.urls().await?;
         // The fleet is asked about just what is judged, by one reading of the clock.
-        let now = crate::sweep::unix_seconds();
+        let now = self.clock.now();
         self.entries = entries;
+        self.entries.values_mut().for_each(|it| it.clock = self.clock);
         let mut plan = rule::judge(&versions, &urls, &self.policy, now);
         plan.extend(self.unfinished().map(|(model, record)| Verdict::of_freed(model, record)));
         (self.ask)(&plan, &mut self.policy);

@@ -12,7 +12,7 @@ use super::{
     kept::Kept,
     need::{Content, Need},
 };
-use crate::{Store, StoreError, VersionRecord, is_source, layout::is_upload};
+use crate::{Store, StoreError, VersionRecord, is_source};
 
 #[derive(Default)]
 pub struct Leftovers {
@@ -43,7 +43,7 @@ impl Leftovers {
             }
             for (name, content) in files.iter() {
                 let path = format!("{}/{name}", place.folder).trim_start_matches('/').to_owned();
-                let (is_link, is_ours) = (place.targets.contains_key(name), is_upload(&place.folder));
+                let (is_link, is_ours) = (place.targets.contains_key(name), place.is_upload());
                 let way = path.rsplit_once('/').map_or("", |it| it.0);
                 if !kept.is_direct(if is_link && !is_ours { way } else { &path }) {
                     continue;

@@ -14,7 +14,7 @@ use chainload_model::{Attributes, Manifest, ModelRef};
 use crate::{
     Location, Store, StoreError, VersionRecord,
     backend::{listed::ListedFile, modes::Access},
-    layout::{manifest_path, record_path},
+    layout::{UPLOADER, manifest_path, record_path},
     pack::FLOATS,
     retry::retrying,
     sweep::Lookout,
@@ -36,11 +36,14 @@ impl Store {
         lookout: &Lookout<'_>,
         name: &str,
         manifest: &Manifest,
-        location: Location,
-        fallbacks: Vec<Location>,
+        mut location: Location,
+        mut fallbacks: Vec<Location>,
         Beside { source, listed, attributes }: Beside<'_>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
+        for place in fallbacks.iter_mut().chain([&mut location]) {
+            place.in_place = place.is_upload() && !self.has_uploaded(&model, &place.folder).await?;
+        }
         let confirmation = self.date_publishing(&model).await?;
         let mut own = VersionRecord {
             location,
@@ -73,6 +76,17 @@ impl Store {
         finish.await.map_err(|it| if may_land.into_inner() { it.after_publishing(&model) } else { it })?;
         self.thin_out(&model, &earlier, &confirmation).await;
         Ok(model)
+    }
+
+    /// Whether this process has made the folder, or it is on record as an upload of this very version.
+    async fn has_uploaded(&self, model: &ModelRef, folder: &str) -> Result<bool, StoreError> {
+        if folder.ends_with(&format!("-{}", *UPLOADER)) {
+            return Ok(true);
+        }
+        match retrying(|| self.record(model)).await {
+            Err(error) if error.is_permanent() => Ok(false),
+            record => Ok(record?.places().any(|it| it.folder == folder && it.is_upload())),
+        }
     }
 
     async fn write_notes(&self, model: &ModelRef, own: &VersionRecord) -> Result<(), StoreError> {

@@ -8,7 +8,6 @@ use super::upload::Upload;
 use crate::{
     Location, Store,
     backend::{Backend, modes::have_same_readers},
-    layout::is_upload,
     retrying,
 };
 
@@ -46,8 +45,7 @@ impl Store {
             }
             is_same
         };
-        let uploads =
-            record.places().filter(|it| is_upload(&it.folder) && it.targets.is_empty() && **it != own);
+        let uploads = record.places().filter(|it| it.is_upload() && it.targets.is_empty() && **it != own);
         uploads.filter(|it| has_same_readers(it)).map(|it| it.folder.clone()).collect()
     }
 }

@@ -28,7 +28,7 @@ use crate::{
     },
     blocking,
     gc::Mark,
-    layout::{UPLOADS, is_upload, parse_path},
+    layout::{UPLOADER, UPLOADS, is_upload, parse_path},
     origins::Naming,
     retry::retrying,
     sweep::doomed_upload,
@@ -198,7 +198,7 @@ pub(super) fn refuse_foreign_uploads(files: &[ListedFile]) -> Result<(), StoreEr
 pub(super) fn new_folder_for(name: &str) -> Result<String, StoreError> {
     check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Ok(format!("{UPLOADS}/{name}/{}-{}", now.as_nanos(), std::process::id()))
+    Ok(format!("{UPLOADS}/{name}/{}-{}", now.as_nanos(), *UPLOADER))
 }
 
 /// Returns the hash of each chunk that it copied.

@@ -2,6 +2,7 @@
 //!
 //! The one is whoever creates `.chainload/claims/HASH@1`, which it then keeps rewriting. If it stops, the others compete
 //! for `@2`, and so on. A claim only saves downloads: two publishers that both go ahead publish the same version twice.
+//! The next holder clears away the copies of those before it, whose folders have the numbers that end their claims.
 
 use std::{fs, io::ErrorKind, process, sync::LazyLock, time::Duration};
 
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::canonical::key;
 use crate::{
     Store, StoreError,
-    layout::{OWN_FOLDER, parse_path},
+    layout::{OWN_FOLDER, UPLOADER, UPLOADS, parse_path},
     retry::retrying,
 };
 
@@ -37,6 +38,7 @@ pub enum Claimed {
 
 pub struct Claim {
     head: String,
+    name: String,
     number: u32,
 }
 
@@ -48,7 +50,8 @@ impl Store {
         name: &str,
         mut on_wait: impl FnMut(),
     ) -> Result<Claimed, StoreError> {
-        let mut claim = Claim { head: format!("{OWN_FOLDER}/claims/{}", key(url)?), number: 1 };
+        let mut claim =
+            Claim { head: format!("{OWN_FOLDER}/claims/{}", key(url)?), name: name.into(), number: 1 };
         let (began, mut last, mut changed) = (Instant::now(), None, Instant::now());
         loop {
             let path = claim.path(claim.number);
@@ -60,10 +63,9 @@ impl Store {
                 Err(StoreError::Denied { .. }) => Some(String::new()),
                 Err(error) => return Err(error),
             };
-            let dead_holder = text.as_deref().and_then(dead_holder);
-            if let Some(pid) = dead_holder {
-                self.delete_unpublished_copy(name, pid).await?;
-            }
+            let has_lapsed = text.as_deref().is_some_and(has_ended)
+                || text.is_some() && text == last && changed.elapsed() > LIFE
+                || text.is_some() && self.read(&claim.path(claim.number + 1), 0, 1).await.is_ok();
             if let Some(model) = self.published_from(url).await? {
                 return Ok(Claimed::Published(model));
             }
@@ -72,7 +74,7 @@ impl Store {
                 claim.number = 1;
             } else if text.is_none() && claim.create(self).await? {
                 break;
-            } else if dead_holder.is_some() || text.is_some() && text == last && changed.elapsed() > LIFE {
+            } else if has_lapsed {
                 (claim.number, last) = (claim.number + 1, None);
             } else {
                 if text != last {
@@ -84,7 +86,7 @@ impl Store {
         }
         // The last holder may have finished since we looked.
         let Some(model) = self.published_from(url).await? else { return Ok(Claimed::Ours(claim)) };
-        claim.end(self).await;
+        claim.keep_during(self, async {}).await;
         Ok(Claimed::Published(model))
     }
 
@@ -96,33 +98,47 @@ impl Store {
             found => found.map(Some),
         }
     }
-
-    /// An upload's folder is named for the time and its process.
-    async fn delete_unpublished_copy(&self, name: &str, pid: u32) -> Result<(), StoreError> {
-        let (uploads, catalog) = (format!("chainload-uploads/{name}"), self.versions(Some(name)).await?);
-        let mut places = Vec::from_iter(catalog.versions.iter().flat_map(|it| it.record.places()));
-        places.retain(|it| it.folder.starts_with(&uploads));
-        let began = |folder: &str| folder.strip_suffix(&format!("-{pid}"))?.parse::<u128>().ok();
-        let newest =
-            self.names_in(&uploads).await?.into_iter().filter_map(|it| Some((began(&it)?, it))).max();
-        match newest.map(|(_, folder)| format!("{uploads}/{folder}")) {
-            Some(folder) if catalog.damage.is_empty() && places.iter().all(|it| it.folder != folder) => {
-                self.delete_folder(&folder).await
-            }
-            _ => Ok(()),
-        }
-    }
 }
 
 impl Claim {
-    /// Renews it until `work` is over, and then deletes it.
-    pub async fn keep_during(self, store: &Store, work: impl Future) {
-        let mut work = std::pin::pin!(work);
+    /// Renews it until `work` is over, and then deletes it. Gives whether another has taken over meanwhile.
+    pub async fn keep_during(self, store: &Store, work: impl Future) -> bool {
+        let clear = async {
+            if let Err(error) = Box::pin(self.clear_earlier_copies(store)).await {
+                tracing::warn!("cannot clear away a download that was given up: {error}");
+            }
+        };
+        let mut work = Box::pin(futures::future::join(work, clear));
         while tokio::time::timeout(RENEW_EVERY, &mut work).await.is_err() {
             let path = self.path(self.number);
             _ = store.write_once(&path, text().into(), &path).await;
         }
-        self.end(store).await;
+        drop(work);
+        // The others find the new holder's claim by way of ours.
+        let is_overtaken = store.read(&self.path(self.number + 1), 0, 1).await.is_ok();
+        if !is_overtaken {
+            self.end(store).await;
+        }
+        is_overtaken
+    }
+
+    async fn clear_earlier_copies(&self, store: &Store) -> Result<(), StoreError> {
+        let uploads = format!("{UPLOADS}/{}", self.name);
+        for path in (1..self.number).map(|it| self.path(it)) {
+            let text = retrying(|| store.read_whole(&path, MAX_CLAIM_BYTES)).await?;
+            // Earlier releases' claims do not say which copy is theirs.
+            let Some(ending) =
+                String::from_utf8_lossy(&text).split_whitespace().nth(3).map(|it| format!("-{it}"))
+            else {
+                continue;
+            };
+            for folder in
+                retrying(|| store.names_in(&uploads)).await?.iter().filter(|it| it.ends_with(&ending))
+            {
+                store.clear_abandoned(&format!("{uploads}/{folder}")).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn end(self, store: &Store) {
@@ -153,12 +169,21 @@ impl Claim {
 
 /// It differs each time.
 fn text() -> String {
-    format!("{} {} {}\n", PROCESS_TABLE.as_deref().unwrap_or("-"), process::id(), fastrand::u64(..))
+    let table = PROCESS_TABLE.as_deref().unwrap_or("-");
+    format!("{table} {} {} {}\n", process::id(), fastrand::u64(..), *UPLOADER)
 }
 
-/// The process that wrote this claim, if we can see that it has ended.
-fn dead_holder(text: &str) -> Option<u32> {
-    let pid =
-        text.strip_prefix(PROCESS_TABLE.as_deref()?)?.strip_prefix(' ')?.split(' ').next()?.parse().ok()?;
-    fs::read_link(format!("/proc/{pid}/exe")).is_err_and(|it| it.kind() == ErrorKind::NotFound).then_some(pid)
+/// Whether we can see that the process that wrote this claim has ended.
+fn has_ended(text: &str) -> bool {
+    let pid = || {
+        text.strip_prefix(PROCESS_TABLE.as_deref()?)?
+            .strip_prefix(' ')?
+            .split(' ')
+            .next()?
+            .parse::<u32>()
+            .ok()
+    };
+    pid().is_some_and(|it| {
+        fs::read_link(format!("/proc/{it}/exe")).is_err_and(|it| it.kind() == ErrorKind::NotFound)
+    })
 }

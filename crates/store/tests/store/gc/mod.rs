@@ -23,8 +23,8 @@ use proptest::{collection::vec, prelude::*};
 
 use crate::*;
 
-/// Named as an upload is, so that its files are deleted.
-const UPLOAD: &str = "chainload-uploads/m/1-1";
+/// What [`publish_step`] puts there passes for an upload, so that its files are deleted.
+const UPLOAD: &str = "chainload-uploads/m/1000000000000000000-1";
 
 /// Keeps nothing that it need not.
 fn ruthless() -> Policy {
@@ -38,7 +38,22 @@ fn files_of(step: u8) -> Files {
 
 async fn publish_step(store: &Store, root: &Path, folder: &str, name: &str, step: u8) -> ModelRef {
     write(&root.join(folder), &files_of(step));
-    publish(store, folder, name).await
+    as_if_uploaded(root, publish(store, folder, name).await)
+}
+
+/// Only its record and its note say that it was published in place.
+fn as_if_uploaded(root: &Path, model: ModelRef) -> ModelRef {
+    let record = root.join(format!(".chainload/versions/{model}"));
+    for file in record.parent().unwrap().read_dir().unwrap().flatten().map(|it| it.path()) {
+        let (text, flag) = (fs::read_to_string(&file).unwrap_or_default(), r#","in_place":true"#);
+        if file.to_string_lossy().contains(&model.digest.to_string()) && text.contains(flag) {
+            let text = text.replace(flag, "");
+            let note = format!("{}.{}", record.display(), &Digest::of(text.as_bytes()).to_string()[..16]);
+            fs::remove_file(&file).unwrap();
+            fs::write(if file == record { file } else { note.into() }, text).unwrap();
+        }
+    }
+    model
 }
 
 async fn upload(store: &Store, name: &str, files: &Files) -> ModelRef {
@@ -101,7 +116,7 @@ fn age_sweeps(root: &Path) {
         if let Some((_, rest)) =
             sweep.file_name().to_string_lossy().split_once('-').filter(|it| it.0.len() > 9)
         {
-            fs::rename(sweep.path(), sweep.path().with_file_name(format!("9-{rest}"))).unwrap();
+            fs::rename(sweep.path(), sweep.path().with_file_name(format!("1000000009-{rest}"))).unwrap();
         }
     }
 }

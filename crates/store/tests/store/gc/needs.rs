@@ -1,6 +1,6 @@
 //! Links, last copies and stopped runs: nothing that a listed version needs is deleted or called unneeded.
 
-use chainload_store::Verdict;
+use chainload_store::{Claimed, Verdict};
 
 use super::{faults::block_on, *};
 
@@ -241,4 +241,52 @@ async fn a_freed_upload_can_be_restored_once_a_backup_has_brought_its_files_back
     write(&root.join(folder), &files_of(1));
     store.restore(&model).await.unwrap();
     assert!(loads(store, &model).await);
+}
+
+#[tokio::test]
+async fn what_people_have_saved_among_the_uploads_is_never_deleted() {
+    for is_earlier_release in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (root, store) = (root.path(), &open(root.path()));
+        publish_step(store, root, UPLOAD, "m", 1).await;
+        let mut folders = vec![format!("{UPLOAD}/lora"), "chainload-uploads/m/2025-06".into()];
+        folders.extend((!is_earlier_release).then(|| UPLOAD.into()));
+        for (step, folder) in (2..).zip(&folders) {
+            write(&root.join(folder), &[("own", vec![step])]);
+            let model = publish(store, folder, "m").await;
+            if is_earlier_release {
+                as_if_uploaded(root, model);
+            }
+        }
+        for _ in 0..2 {
+            fates(store, &ruthless()).await;
+        }
+        assert!(
+            listed(store).await.is_empty() && folders.iter().all(|it| root.join(it).join("own").exists())
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_next_holder_of_a_claim_clears_every_killed_download_but_for_what_a_version_needs() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store, url) = (root.path(), &open(root.path()), "oci://registry.invalid/m:v1");
+    let folders = [1, 2, 3].map(|it| format!("{UPLOAD}{it}"));
+    (1..).zip(&folders).for_each(|(step, folder)| write(&root.join(folder), &files_of(step)));
+    let kept = publish(store, &folders[0], "other").await;
+    // Two holders on other machines, and after them one that is seen to have ended. The third folder is a stranger's.
+    let Claimed::Ours(_killed) = store.claim_url(url, "m", || {}).await.unwrap() else { panic!() };
+    let first = root.join(".chainload/claims").read_dir().unwrap().next().unwrap().unwrap().path();
+    let table = fs::read_to_string(&first).unwrap().split(' ').next().unwrap().to_owned();
+    for (number, text) in
+        (1..).zip(["- 1 1 11".into(), "- 1 1 12".into(), format!("{table} {} 1 14", i32::MAX)])
+    {
+        fs::write(first.to_str().unwrap().replace("@1", &format!("@{number}")), text).unwrap();
+    }
+    let Claimed::Ours(claim) = store.claim_url(url, "m", || assert_eq!(table, "-")).await.unwrap() else {
+        panic!()
+    };
+    claim.keep_during(store, async {}).await;
+    assert_eq!(folders.map(|it| root.join(it).exists()), [true, false, true]);
+    assert!(loads(store, &kept).await);
 }
