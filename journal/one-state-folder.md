@@ -47,7 +47,9 @@ Its own are then deleted, so that they cannot come back. Another name's are left
 | | Never lasts | Chosen. The default folder stays where 0.4.0 had it, so those pins carry over. |
 
 **Cost.** A change is synced in up to four files, three of them in parallel, and a change of the record is one too. An agent with no registry fails `prefetch` and `apply` while it cannot write its state.
-An agent in a container that mounts only `--disk-dir` refuses `pin`.
+An agent in a container that mounts only `--disk-dir` refuses `pin`. Where each sync takes 900 ms, commands take about three times as long as in 0.4.0, since the notes are further writes.
+
+**Left.** In such a container `unpin` and `evict` are confirmed even if the disk's spare fails, though only that outlasts a reboot.
 
 **What cannot be known.** A node with one lasting place and no registry, whose directory is deleted or restored across a reboot, has nothing left that could tell it so.
 

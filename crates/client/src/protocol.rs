@@ -251,9 +251,6 @@ pub enum Reply {
         /// Of a pin, on a node that has no disk tier to keep it in.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         until_reboot: bool,
-        /// Of an eviction: the version of a rollout that would stage it here again after a restart.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        rollout: Option<ModelRef>,
     },
     Error(Refusal),
 }

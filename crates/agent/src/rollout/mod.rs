@@ -140,16 +140,6 @@ impl Rollouts {
         self.standings(&ours).iter().map(|it| (it.rollout.model.clone(), is_staged(it))).collect()
     }
 
-    /// The version of a rollout that would stage it here after a restart, as far as this node has heard.
-    pub fn would_stage(&self, digest: Digest) -> Option<ModelRef> {
-        let ours = self.ours.lock();
-        ours.iter()
-            .filter(|it| !it.is_withdrawn.load(Relaxed))
-            .map(|it| &it.rollout.model)
-            .find(|it| it.digest == digest)
-            .cloned()
-    }
-
     /// Ends the attempts that had yet to begin, or the room that an eviction frees could bring its version back.
     pub fn handle_eviction(&self, digest: Digest, given: Instant) {
         let ends = |it: &&Arc<Ours>| {

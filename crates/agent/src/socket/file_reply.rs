@@ -77,7 +77,7 @@ pub async fn write_bytes(
 }
 
 fn done() -> serde_json::Result<String> {
-    Ok(serde_json::to_string(&Reply::Done { until_reboot: false, rollout: None })? + "\n")
+    Ok(serde_json::to_string(&Reply::Done { until_reboot: false })? + "\n")
 }
 
 /// Writes the line of a [`Reply::Done`], whose first byte carries the descriptor.

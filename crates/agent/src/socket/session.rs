@@ -180,10 +180,7 @@ impl Session<'_> {
             }
             Request::Pin { model } => {
                 let outcome = self.obey(agent.commander.orders.command(Action::Pin, &model)).await??;
-                return Ok(Some(Reply::Done {
-                    until_reboot: outcome == Outcome::DoneUntilReboot,
-                    rollout: None,
-                }));
+                return Ok(Some(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot }));
             }
             Request::Unpin { model } => {
                 _ = self.obey(agent.commander.orders.command(Action::Unpin, &model)).await??
@@ -192,8 +189,6 @@ impl Session<'_> {
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
                 self.obey(agent.commander.orders.command(action, &model)).await??;
-                let rollout = agent.rollouts.would_stage(model.digest);
-                return Ok(Some(Reply::Done { until_reboot: false, rollout }));
             }
             Request::CommandFleet { action, model, targets } => {
                 return Ok(Some(Reply::Report(
@@ -234,7 +229,7 @@ impl Session<'_> {
             }
             Request::CancelPrefetch { model } => self.obey(agent.rollouts.cancel(&model)).await??,
         }
-        Ok(Some(Reply::Done { until_reboot: false, rollout: None }))
+        Ok(Some(Reply::Done { until_reboot: false }))
     }
 
     /// One file, or the list of them all.

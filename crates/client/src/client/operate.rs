@@ -59,14 +59,6 @@ impl Client {
         })
     }
 
-    /// Like [`Self::manage`], and gives the version of a rollout that would bring it back.
-    pub fn evict(&self, model: &ModelRef, dry_run: bool) -> Result<Option<ModelRef>, Error> {
-        match self.ask(Request::Evict { model: model.clone(), dry_run })? {
-            Reply::Done { rollout, .. } => Ok(rollout),
-            other => Err(unexpected(&other)),
-        }
-    }
-
     /// [`Self::manage`] on all the targets, through the local agent.
     pub fn command_fleet(
         &self,

@@ -208,3 +208,17 @@ fn a_record_that_the_secret_has_not_sealed_commands_nobody_and_ends_nothing() ->
     );
     Ok(())
 }
+
+#[test]
+fn a_restore_at_earlier_urls_undoes_nothing() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let (backup, copy) = (back_up(&cluster)?, Cluster::without_agents(with_etcd(&[1]))?);
+    cluster.nodes[0].kill_agent();
+    wait_until("etcd answers", || restore(&copy, &backup).is_ok())?;
+    let moved = start_with(&cluster, 0, &[("--etcd", &flag(&copy, 0, "--etcd"))])?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"])?;
+    drop(moved);
+    let found = wanted_after_restoring(&cluster, &backup)?;
+    chainload_abilities::known_bug("K4", "it is back", || assert!(found.is_empty(), "it is back"));
+    Ok(())
+}
