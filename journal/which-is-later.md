@@ -38,7 +38,7 @@ The price is that wrong clocks matter for absent nodes.
 | choice | options | verdict |
 | --- | --- | --- |
 | What the record keeps | The last order for each version and targets | After `pin`, a refused `evict` and `unpin`, an absent node sees no pin, and evicts. |
-| | A log, replayed oldest first | Chosen. Only an exact repeat takes the place of the order before it. |
+| | A log, replayed oldest first | Chosen. A repeat takes the place of an earlier order only if none of another kind lies between. |
 | Declarations in that replay | Log them too | A file may be most of the record. |
 | | An `evict` or `unpin` names where the version was declared with a pin | Chosen. |
 | A local act and an order that the node had not heard | Dates | One fast clock puts the record's numbers ahead for good. |

@@ -111,13 +111,12 @@ pub fn order(edit: &mut Edit, verb: Verb, model: &ModelRef, targets: &Targets) -
     let declared_on =
         pinned.filter(|_| matches!(verb, Verb::Unpin | Verb::Evict)).map(|it| it.targets.clone());
     let new = Order { declared_on: declared_on.collect(), ..Order::new(verb, model, targets, edit.number) };
-    // A repeat takes the place of the last order for its version.
-    let last = orders.iter().find(|it| it.model.digest == model.digest && it.local_to.is_none());
+    // A repeat takes the place of an earlier order, unless one of another kind lies between.
+    let earlier = orders.iter().filter(|it| it.model.digest == model.digest && it.local_to.is_none());
     let is_repeated = |old: &&Order| {
-        (old.verb, &old.model, &old.declared_on) == (verb, model, &new.declared_on)
-            && new.reaches(&old.targets)
+        (&old.model, &old.declared_on) == (model, &new.declared_on) && new.reaches(&old.targets)
     };
-    last.filter(is_repeated).into_iter().for_each(|old| edit.end(old.key.clone()));
+    earlier.take_while(|it| it.verb == verb).filter(is_repeated).for_each(|old| edit.end(old.key.clone()));
     if verb == Verb::Cancel {
         end_rollouts(edit, |old| old.model == *model);
     }

@@ -235,6 +235,10 @@ fn repeats_above_a_rollout_or_a_pin_make_room_too() {
         record.order(Verb::Pin, 0, 0);
         let groups = [0, 1].map(|it| Targets { nodes: vec![it.to_string().repeat(40_000)], ..targets(0) });
         groups.iter().cycle().take(40).for_each(|to| record.edit(|it| _ = order(it, verb, &model(0), to)));
+        assert_eq!(record.wanted().orders.len(), 3);
+        for (to, between) in groups.iter().cycle().zip([Verb::Evict, Verb::Unpin, Verb::Pin].repeat(15)) {
+            [verb, between].into_iter().for_each(|verb| record.edit(|it| _ = order(it, verb, &model(0), to)));
+        }
         assert!(json!(record.wishes).to_string().len() < 950_000);
     }
 }
