@@ -424,6 +424,14 @@ def test_a_conditional_write_that_lands_twice_hides_no_rollback(rig: Rig) -> Non
         assert found.stdout.strip() != rig.refs[1], "the rollback is lost"
 
 
+def test_a_repeat_that_cannot_read_the_last_move_does_not_let_back_go_forward(rig: Rig) -> None:
+    back = ["tag", "--back", "m:prod", "--store", rig.bucket.store]
+    rig.tag(0, 1)
+    rig.cluster.command(*back, check=True)
+    assert_fails(rig.tag_through(lambda _, key: key == f"{HEAD}@moves@3" and (403, {}, b""), 0), 0)
+    assert rig.cluster.command(*back, check=True).stdout.strip() == rig.refs[0]
+
+
 def test_back_goes_to_the_last_other_version_and_passes_over_failures_and_removals(rig: Rig) -> None:
     def back() -> CompletedProcess[str]:
         return rig.cluster.command("tag", "--back", "m:prod", "--store", rig.bucket.store)

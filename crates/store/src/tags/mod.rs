@@ -9,7 +9,7 @@ use std::{fmt, str::FromStr, time::Duration};
 use chainload_model::{Digest, ModelRef, check_name};
 use serde::Serialize;
 
-use self::pointer::{Pointer, Wish};
+use self::pointer::{Pointer, Stay, Wish};
 use crate::{
     Store, StoreError,
     layout::OWN_FOLDER,
@@ -46,11 +46,16 @@ impl Store {
         self.objects()?;
         let pointer = Pointer::of(tag, self);
         let now = pointer.read().await?;
-        let other = |changes: &[(Option<Digest>, u64)]| {
-            changes.iter().map(|it| it.0).find(|&it| it != now.digest && (it.is_some() || now.has_gone_back))
+        let is_back = |changes: &[Stay]| changes.first().is_some_and(|it| it.has_gone_back);
+        let other = |changes: &[Stay]| {
+            changes
+                .iter()
+                .map(|it| it.digest)
+                .find(|&it| it != now.digest && (it.is_some() || is_back(changes)))
         };
-        let earlier = other(&pointer.changes(now.number, |found| other(found).is_some(), false).await?);
-        let to = if now.has_gone_back { now.digest } else { earlier.flatten() };
+        let changes = pointer.changes(now.number, |found| other(found).is_some(), false).await?;
+        let (earlier, has_gone_back) = (other(&changes), is_back(&changes));
+        let to = if has_gone_back { now.digest } else { earlier.flatten() };
         let Some(to) = to else {
             self.resolve(tag).await?;
             return Err(StoreError::Invalid(format!(
@@ -61,13 +66,13 @@ impl Store {
         self.prepare_to_name(&model).await?;
         let wish = Wish::Back { from: now.number, to };
         let change = pointer.point(wish, Box::pin(self.keep_named(&model))).await?;
-        let stays = now.has_gone_back && change.before.is_some_and(|it| it.value == now.digest);
+        let stays = has_gone_back && change.before.is_some_and(|it| it.value == now.digest);
         if !change.is_made && !stays {
             return Err(StoreError::Contended(format!(
                 "{tag} has moved meanwhile, so it was not moved back; see `chainload tag-history {tag}`"
             )));
         }
-        if now.has_gone_back {
+        if has_gone_back {
             let forward = match earlier.flatten() {
                 Some(digest) => format!("tag {} {}", tag.version(digest), tag.label),
                 None => format!("untag {tag}"),
@@ -102,9 +107,9 @@ impl Store {
         if changes.is_empty() {
             self.resolve(tag).await?;
         }
-        let describe = |(digest, unix_nanos): (Option<_>, _)| TagMove {
+        let describe = |Stay { digest, since_unix_nanos, .. }| TagMove {
             model: digest.map(|it| tag.version(it)),
-            unix_seconds: Duration::from_nanos(unix_nanos).as_secs(),
+            unix_seconds: Duration::from_nanos(since_unix_nanos).as_secs(),
         };
         Ok(changes.into_iter().take(most).map(describe).collect())
     }

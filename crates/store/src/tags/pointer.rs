@@ -27,6 +27,13 @@ pub struct Position {
     /// Of the last move, or 0 for an old tag.
     pub number: u64,
     pub digest: Option<Digest>,
+}
+
+/// A line of the history. It tells of the first move that led there, whatever has repeated that.
+#[derive(Clone, Copy)]
+pub struct Stay {
+    pub digest: Option<Digest>,
+    pub since_unix_nanos: u64,
     pub has_gone_back: bool,
 }
 
@@ -65,16 +72,16 @@ impl<'a> Pointer<'a> {
     }
 
     pub async fn read(&self) -> Result<Position, StoreError> {
-        let Move { number, value: Setting { digest, replaces, cause }, .. } = match self.last().await? {
+        let Move { number, value: Setting { digest, replaces, .. }, .. } = match self.last().await? {
             Some(step) => step,
             None => match self.old.digest().await {
                 // The first move may have been made meanwhile, and have stopped the old tag's readers.
                 Err(error @ StoreError::Invalid(_)) => self.last().await?.ok_or(error)?,
-                old => return Ok(Position { number: 0, digest: old?, has_gone_back: false }),
+                old => return Ok(Position { number: 0, digest: old? }),
             },
         };
         if self.old.fingerprint().await? == replaces {
-            return Ok(Position { number, digest, has_gone_back: cause == Cause::Back });
+            return Ok(Position { number, digest });
         }
         Err(StoreError::Invalid(format!(
             "the tag {} is in doubt: `chainload tag` last set it to {}, but {} has since been changed by hand or by \
@@ -98,13 +105,13 @@ impl<'a> Pointer<'a> {
     pub async fn changes(
         &self,
         top: u64,
-        is_enough: impl Fn(&[(Option<Digest>, u64)]) -> bool,
+        is_enough: impl Fn(&[Stay]) -> bool,
         to_show: bool,
-    ) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
+    ) -> Result<Vec<Stay>, StoreError> {
         let (mut changes, mut first_replaced, mut undone) = (Vec::new(), None, u64::MAX);
-        let mut note = |digest, time| {
-            changes.pop_if(|(later, _)| *later == digest);
-            changes.push((digest, time));
+        let mut note = |digest, since_unix_nanos, has_gone_back| {
+            changes.pop_if(|later: &mut Stay| later.digest == digest);
+            changes.push(Stay { digest, since_unix_nanos, has_gone_back });
             if is_enough(&changes) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         let on_damage = |error| match error {
@@ -123,7 +130,7 @@ impl<'a> Pointer<'a> {
             if let Some(old) = old.filter(|old| first_replaced == Some(old.fingerprint()))
                 && it.replaces != old.fingerprint()
             {
-                note(old.digest, old.written_unix_nanos.unwrap_or(later_time))?;
+                note(old.digest, old.written_unix_nanos.unwrap_or(later_time), false)?;
             }
             (first_replaced, later_time) = (Some(it.replaces), time);
             if number >= undone && !to_show {
@@ -132,16 +139,16 @@ impl<'a> Pointer<'a> {
             if let Cause::Undoes(first) = it.cause {
                 undone = first;
             }
-            note(it.digest, time)
+            note(it.digest, time, it.cause == Cause::Back)
         });
         if walk.await?.is_continue()
             && let Some(head) = old.filter(|old| first_replaced.is_none_or(|it| it == old.fingerprint()))
         {
             if head.number.is_none() {
-                _ = note(head.digest, self.old.time_of(head).await?);
+                _ = note(head.digest, self.old.time_of(head).await?, false);
             }
             let top = self.old.top(head).await?;
-            _ = self.old.series.walk_back(top, on_damage, |it, time| note(it.value, time)).await?;
+            _ = self.old.series.walk_back(top, on_damage, |it, time| note(it.value, time, false)).await?;
         }
         Ok(changes)
     }
