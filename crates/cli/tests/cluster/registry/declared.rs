@@ -352,24 +352,28 @@ fn a_pin_gives_way_to_a_higher_model_in_every_tier_that_it_holds() -> Result<()>
 
 #[test]
 fn a_tags_move_costs_no_other_model_its_pin() -> Result<()> {
+    // The old pin is released in a race with the new version's plan, which one node in several loses.
     let tiers = Tiers { accel: 0, ram: 5_900_000, disk: 20_000_000 };
-    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[8]) })?;
     let ([old, new], other) =
         (["a", "b"].map(|it| llama(&cluster, it, 2_000_000)), cluster.publish("c", Shape::of(2_000_000))?);
     tag(&cluster, &old);
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
     assert_eq!(
         apply(&cluster, &format!("[[models]]\nmodel = 'llama:prod'\npin = true\n{}", pinned(&[&other])))?.0,
         0
     );
-    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
-    let server = cluster.load(0, &old)?;
-    server.served()?;
+    let servers = cluster.all().map(|node| cluster.load(node, &old)).collect::<Result<Vec<_>>>()?;
+    servers.iter().try_for_each(|it| it.served().map(drop))?;
     tag(&cluster, &new);
-    wait_until("the old pin is released", || cached(&cluster, 0, &old)["pinned"] == false)?;
-    wait_until("the new one is decided", || {
-        cluster.nodes[0].log().contains("load queued") || cached(&cluster, 0, &new)["ready"] == true
-    })?;
-    assert!(cached(&cluster, 0, &other)["pinned"] == true && cached(&cluster, 0, &other)["ready"] == true);
+    for node in cluster.all() {
+        let has = |model| cached(&cluster, node, model);
+        wait_until("the old pin is released", || has(&old)["pinned"] == false)?;
+        wait_until("the new one is decided", || {
+            cluster.nodes[node].log().contains("load queued") || has(&new)["ready"] == true
+        })?;
+        assert!(has(&other)["pinned"] == true && has(&other)["ready"] == true);
+    }
     Ok(())
 }
 
