@@ -62,6 +62,12 @@ The seeded simulation in `wanted/simulation.rs` draws all of these on three vers
 
 **Cost.** Each burst of loads reads the record once, in the background. A node that loads while it is out of touch keeps that copy against an eviction from the same absence, even a later one. A thousand local pins are a thousand writes of the record, where 0.4.0 could share them.
 
+**Left to do.**
+- A key for each node in the registry, for its local pins.
+- `apply` could wait until each node has released the pins that it ends. Nodes would have to report which declaration they have taken up.
+- A rollout that is evicted from only some of its nodes should show as withdrawn there, and not as failed. That is a new kind of `Staging`.
+- `make_room` and each question from a peer parse the whole record, which matters only near its 1 MB.
+
 **Still by date.** An edit's number is the date, or else one above the last. That orders only the two sides of a restore, which have not seen each other. There the later date wins, and not keeping.
 
 ## A node that moves
