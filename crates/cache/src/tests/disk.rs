@@ -163,10 +163,20 @@ async fn a_disk_that_hangs_at_the_start_is_left_out() {
 }
 
 #[test]
+fn no_older_agent_can_write_the_file_that_it_begins_with() {
+    let node = Node::new([0, ONE, ONE]);
+    drop(node.open());
+    for (tier, name) in [Tier::Ram, Tier::Disk].into_iter().flat_map(|it| [(it, "probe"), (it, "granule")]) {
+        let refusal = fs::write(node.root(tier).join(name), "x").expect_err(name);
+        assert_eq!(refusal.kind(), std::io::ErrorKind::IsADirectory);
+    }
+}
+
+#[test]
 fn a_write_that_hangs_at_the_start_does_not_keep_the_next_agent_out() {
     let node = Node::new([ONE, 0, ONE]);
     drop(node.open());
-    let probe = node.root(Tier::Disk).join("granule");
+    let probe = node.root(Tier::Disk).join("one-byte");
     fs::write(&probe, "").unwrap();
     hang(&probe);
     let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NONBLOCK;

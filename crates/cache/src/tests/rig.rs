@@ -222,7 +222,7 @@ impl Node {
         let names = fs::read_dir(self.root(tier)).into_iter().flatten().map(|it| it.unwrap().file_name());
         names
             .map(|it| it.into_string().unwrap())
-            .filter(|it| !it.starts_with("folder.") && it != "probe")
+            .filter(|it| !it.starts_with("folder.") && it != "probe" && it != "granule")
             .collect()
     }
 

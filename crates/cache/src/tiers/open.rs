@@ -275,7 +275,7 @@ impl Drop for Tiers {
 }
 
 pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {
-    let probe = root.join("granule");
+    let probe = root.join("one-byte");
     let granule = open_for_writing(&probe)
         .and_then(|mut it| it.write_all(&[1]).and_then(|()| it.metadata()))
         .map(|found| occupied(&found));

@@ -30,8 +30,8 @@ use rustix::{
     io::DupFlags,
 };
 
-/// Every agent before 0.4.0 begins by writing a file of this name, and exits if that is a folder. It deletes anything else.
-const FENCE: &str = "probe";
+/// An older agent begins by writing a file, and exits if that is a folder. It deletes anything else. 0.4.0's is the second.
+const FENCES: [&str; 2] = ["probe", "granule"];
 
 /// Who may read the memory tiers, besides root and the agent's user.
 #[derive(Clone, Copy, Debug)]
@@ -214,7 +214,8 @@ impl TierPath {
     }
 
     pub(crate) fn fence_bytes(&self) -> u64 {
-        self.root().join(FENCE).symlink_metadata().map_or(0, |it| super::files::occupied(&it))
+        let found = FENCES.iter().filter_map(|name| self.root().join(name).symlink_metadata().ok());
+        found.map(|it| super::files::occupied(&it)).sum()
     }
 
     /// Lets the next agent in.
@@ -294,17 +295,19 @@ fn open_locked(path: &Path) -> Result<(OwnedFd, MortalLock), TryLockError> {
     let (handle, lock) = open_own(path).map_err(TryLockError::Error)?;
     let lock = MortalLock::take(lock)?;
     // What a full or read-only tier holds is still served.
-    _ = fence(&handle).inspect_err(|error| tracing::warn!(?path, %error, "cannot keep older releases out"));
+    if let Err(error) = FENCES.iter().try_for_each(|name| fence(&handle, name)) {
+        tracing::warn!(?path, %error, "cannot keep older releases out");
+    }
     Ok((handle, lock))
 }
 
-fn fence(root: &OwnedFd) -> rustix::io::Result<()> {
-    if rustix::fs::statat(root, format!("{FENCE}/"), AtFlags::empty()).is_ok() {
+fn fence(root: &OwnedFd, name: &str) -> rustix::io::Result<()> {
+    if rustix::fs::statat(root, format!("{name}/"), AtFlags::empty()).is_ok() {
         return Ok(());
     }
     // One that was killed may have left its file.
-    _ = rustix::fs::unlinkat(root, FENCE, AtFlags::empty());
-    rustix::fs::mkdirat(root, FENCE, Mode::RWXU)
+    _ = rustix::fs::unlinkat(root, name, AtFlags::empty());
+    rustix::fs::mkdirat(root, name, Mode::RWXU)
 }
 
 /// In a shared directory, someone else may have made the folder first, with false marks on its chunks.

@@ -178,8 +178,11 @@ impl Race {
         }
         let is_stamp =
             |path: &Path| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with("folder."));
-        let left_in =
-            |dir| occupied(dir).into_keys().filter(|path| !is_stamp(path) && !path.ends_with("probe"));
+        let left_in = |dir| {
+            occupied(dir)
+                .into_keys()
+                .filter(|path| !is_stamp(path) && !path.ends_with("probe") && !path.ends_with("granule"))
+        };
         let folders = tiers(node);
         let left = || Vec::from_iter(folders.iter().flat_map(|(dir, _)| left_in(dir)));
         let emptied = wait_until("the tiers are empty", || left().is_empty());
