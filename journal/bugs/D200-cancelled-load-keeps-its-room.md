@@ -1,5 +1,5 @@
 # D200. A cancelled load keeps all its room while its last reads crawl
-Status: fixed
+Status: open
 
 **Found by** a separate test of 0.4.0.
 
@@ -7,9 +7,10 @@ Status: fixed
 
 **Cause.** A chunk in flight keeps its load's claim, and so the whole reservation. Only a prefetch's fetches were ever given up for a reader.
 
-**Fix.** A claim counts those who wait for it. With none left it is a prefetch's, and the existing rule gives its fetches 3 s once a reader needs their room.
-Giving them up at the cancel would be simpler, but a retry would then read those chunks twice, against promise 5.
+**Fix.** None. One was built, and undone (404939c8). A claim with no waiters counted as a prefetch's, whose fetches get 3 s once a reader needs their room. Going back then took 4 s.
+But a separate test, on storage that took 8 s for every chunk, had a rack peer still loading. It read 2 or 3 of 16 chunks again, and promise 5 does not excuse a cancelled load. Promise 3 allows the wait.
+The reads may be given up only if no other node wants their chunks, which only the leader knows. Or the claim could shrink to the chunks in flight.
 
-**Test.** `tiers::a_cancelled_loads_reads_do_not_keep_its_room_from_a_version_on_disk`. A first draft slowed storage so much that the reads timed out, and passed without the fix.
+**Test.** `tiers::a_cancelled_loads_reads_do_not_keep_its_room_from_a_version_on_disk`, which is expected to fail. A first draft slowed storage so much that the reads timed out, and passed.
 
-**Cost.** Such chunks are read again if the version is asked for later.
+**Cost.** None.

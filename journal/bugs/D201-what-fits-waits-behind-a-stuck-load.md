@@ -1,5 +1,5 @@
 # D201. A version that fits gets 75, or waits, behind a load that waits for a lease
-Status: fixed
+Status: open
 
 **Found by** a separate test of 0.4.0.
 
@@ -7,10 +7,15 @@ Status: fixed
 
 **Cause.** A load could pass another only into a tier that the other could not use.
 
-**Fix.** It may pass into any room that is of no use to those ahead, whichever leases end (`queue/backfill.rs`). A tier that they cannot use is one such case, and its own rule has gone.
+**Fix.** None. One was built, and undone (b2bf5797). It let a load pass into any room that was of no use to those ahead, whichever leases ended, and a property test held it against every order of those.
+But that test shared the rule's model, in which a copy comes free whole and a load goes into one tier. A separate test then showed three faults:
 
-We considered two simpler rules. To pass whenever both fit the cap can starve the earlier load, if a second lease lasts. To give each queued load an allowance needs an account of who has passed it and ended.
+- With a lasting lease on a part, or `--with` across two tiers, 100 small loads in a row passed a queued one, which waited all 100 s. We had guessed "one more lease".
+- A passing load evicted the queued load's own cached base, or a version in RAM while the accelerator had room.
+- It still gave 75 if two ranks waited for one version, or beside a pin.
 
-**Test.** `passing::loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it`, and a property test against every order in which leases can end.
+To pass whenever both fit the cap starves the earlier load too, if a second lease lasts. A sound rule must ask the real planner whether the earlier load still fits, with the newcomer placed.
 
-**Cost.** The rule takes a copy to come free whole, and a load to go into one tier. One that could have been spread, or have had the room of another's part, may now wait for one more lease.
+**Test.** `passing::loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it`, which is expected to fail.
+
+**Cost.** None.

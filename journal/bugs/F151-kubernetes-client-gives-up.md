@@ -16,6 +16,8 @@ Connecting has 4 s for all addresses together. An agent creates its ConfigMap on
 
 We considered reading the credentials on SIGHUP or on a timer. The first needs someone to send it, and the second costs a large fleet a handshake for each agent and minute.
 
+**A first try bred a leak,** which a separate test found. It read the whole kubeconfig again, so after a change of context it sent another cluster's token to the old server. Now only the files that it named at the start are read again.
+
 **Test.** The four of `crates/registry/tests/registry/api_client.rs`, and `kubernetes::a_member_needs_no_room_in_the_quota_to_return`.
 
 **Cost.** One more request when an agent first registers. A kubeconfig's `proxy-url` is still not used.

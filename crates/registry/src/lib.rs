@@ -177,9 +177,9 @@ impl Registry {
         let listed = || roster.registered.iter().chain([&self.0.me]);
         let name = |it: &Peer| (it.domain.clone(), it.node.clone());
         let mut named = HashSet::<_>::from_iter(listed().map(name));
-        let machines = HashSet::<_>::from_iter(listed().map(|it| (&it.node, it.addr.ip())));
+        let moved = HashSet::<_>::from_iter(listed().map(|it| (&it.node, it.addr)));
         roster.absent.extend(known.into_iter().chain(self.missing_since_a_loss()));
-        roster.absent.retain(|it| !machines.contains(&(&it.node, it.addr.ip())) && named.insert(name(it)));
+        roster.absent.retain(|it| !moved.contains(&(&it.node, it.addr)) && named.insert(name(it)));
         Ok(roster)
     }
 

@@ -118,9 +118,10 @@ impl Surveyor {
         (status.stopped, status.lapsed) = absent.iter().cloned().partition(|it| unheard.contains(it));
         // Their labels are lost too.
         let is_meant = |it: &Member| targets.select.is_empty() && targets.include(it);
-        let mut named: HashSet<_> = members.iter().chain(&absent).map(|it| it.node.clone()).collect();
+        let name = |it: &Member| (it.domain.clone(), it.node.clone());
+        let mut named: HashSet<_> = members.iter().chain(&absent).map(name).collect();
         let missing = status.nodes.iter_mut().flat_map(|node| std::mem::take(&mut node.missing));
-        status.stopped.extend(missing.filter(|it| is_meant(it) && named.insert(it.node.clone())));
+        status.stopped.extend(missing.filter(|it| is_meant(it) && named.insert(name(it))));
         status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| taken.contains(peer)).collect();

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use chainload_model::DifferenceName;
 
 use crate::{
-    Placement, Priority, Request, Tier,
+    Placement, Priority, Request,
     admission::item::Item,
     ledger::{
         Ledger,
@@ -73,11 +73,6 @@ impl Demand {
 
     pub fn needs<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Vec<Need<'_>> {
         self.items.iter().map(|it| it.need(ledger, plan)).collect()
-    }
-
-    /// What it would take of each memory tier, if it all lay there.
-    pub fn whole(&self) -> Space {
-        self.items.iter().flat_map(|item| Tier::MEMORY.map(|tier| item.sizes.whole(tier))).sum()
     }
 
     pub fn whole_bytes<'a>(&self, items: impl Iterator<Item = &'a Item>) -> u64 {

@@ -20,7 +20,7 @@ use crate::{
         plan::{Hold, Need, RoomPlan, Step},
         ranking::LOWEST,
     },
-    queue::{Delay, MAKING_ROOM, Place, WaitKind, backfill::spare_bytes},
+    queue::{Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
 };
 
@@ -53,7 +53,7 @@ pub(super) fn next_step<M: TierBackend>(
     plan.admit(needs, demand.placement)
 }
 
-/// A reader need not wait behind loads that are stuck, if one memory tier has room for it that is of no use to them.
+/// A reader that fits in one memory tier need not wait behind loads that can use only the other.
 pub(super) fn pass<M: TierBackend>(
     demand: &Demand,
     place: Place,
@@ -61,19 +61,8 @@ pub(super) fn pass<M: TierBackend>(
     plan: &RoomPlan,
     needs: &[Need],
 ) -> Option<Step> {
-    (demand.priority == Priority::Reader).then_some(())?;
-    let is_spare = |&tier: &Tier| {
-        let kept = plan.candidates.iter().filter(|it| matches!(it.hold, Hold::Kept(_)));
-        let obstacles = Vec::from_iter(kept.map(|it| it.space[tier]));
-        let taken = obstacles.iter().sum::<u64>() + plan.stuck[tier];
-        let available = plan.caps[tier].saturating_sub(taken);
-        demand.whole()[tier] <= spare_bytes(available, obstacles, ledger.queue.needs_ahead(place, tier))
-    };
-    let tiers = [Tier::Ram, Tier::Accel].into_iter().filter(|tier| demand.placement.tiers().contains(tier));
-    tiers.filter(is_spare).find_map(|tier| admit_in(tier, plan, needs))
-}
-
-fn admit_in(tier: Tier, plan: &RoomPlan, needs: &[Need]) -> Option<Step> {
+    let tier = ledger.queue.tier_left_alone(place)?;
+    (demand.priority == Priority::Reader && demand.placement.tiers().contains(&tier)).then_some(())?;
     let other = if tier == Tier::Ram { Tier::Accel } else { Tier::Ram };
     let keeps_off = |&(_, growth): &(ReplicaId, Space)| growth[other] == 0;
     let confined = needs.iter().map(|it| Need {

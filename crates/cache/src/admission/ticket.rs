@@ -86,11 +86,10 @@ impl Ticket {
     /// # Panics
     /// If there is no request. The first one's terms hold for all, and those of one version must name one part.
     pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
-        let demand = Demand::of(&requests, ledger.tiers.granules());
         Self {
+            demand: Demand::of(&requests, ledger.tiers.granules()),
             no_wait: requests[0].no_wait,
-            place: ledger.queue.join(&requests, demand.whole()),
-            demand,
+            place: ledger.queue.join(&requests),
             may_evict: true,
             has_called_gate: true,
             must_call_gate: false,

@@ -3,10 +3,7 @@
 //! A replica is charged for the parts that it holds or that somebody waits for, and for no more of its version.
 //! The whole version is one such part. So a replica widens by the very rule by which a cancelled load goes on.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::{Arc, Weak};
 
 use chainload_model::{ChunkId, ChunkSet, Part};
 
@@ -44,7 +41,7 @@ pub(crate) struct Entry<R: StoredReplica> {
     /// All that prefetches have asked for since that count last stood at zero.
     pub staged_part: Arc<Part>,
     /// Those that have ended stay until the charge has been reviewed.
-    claims: Vec<Given<R>>,
+    claims: Vec<(Purpose, Arc<Part>, Weak<Claim<R>>)>,
     opened: Weak<Opened<R>>,
     /// Set until trimmed files have gone, and the charge has been reviewed. With what was written before.
     trimming: Option<(Weak<()>, ChunkSet)>,
@@ -56,13 +53,8 @@ pub(crate) struct Entry<R: StoredReplica> {
 pub struct Claim<R: StoredReplica>(
     pub Arc<R>,
     Arc<Part>,
-    Waiters,
     #[expect(dead_code, reason = "a guard")] Arc<Opened<R>>,
 );
-
-/// How many of those who were given a claim still want its part.
-type Waiters = Arc<AtomicUsize>;
-type Given<R> = (Purpose, Arc<Part>, Waiters, Weak<Claim<R>>);
 
 /// Shared by a replica's claims, so that the last of them closes it.
 struct Opened<R: StoredReplica>(Arc<R>);
@@ -85,11 +77,6 @@ impl<R: StoredReplica> Drop for Opened<R> {
 impl<R: StoredReplica> Claim<R> {
     pub fn part(&self) -> &Arc<Part> {
         &self.1
-    }
-
-    /// Due once from each who was given it. Chunks that are in flight keep the claim all the same.
-    pub fn give_up(&self) {
-        self.2.fetch_sub(1, Relaxed);
     }
 
     pub fn missing(&self) -> ChunkSet {
@@ -155,18 +142,17 @@ impl<R: StoredReplica> Entry<R> {
         if purpose == Purpose::Prefetch && self.replica.is_on_disk() {
             self.stage(part, STAGED_SECONDS);
         }
-        let is_same = |it: &Given<R>| (it.0, &it.1) == (purpose, part);
-        let claim = self.claims.iter().find(|it| is_same(it)).and_then(|(.., claim)| claim.upgrade());
-        let claim = claim.unwrap_or_else(|| {
-            self.claims.retain(|it| !is_same(it));
-            let opened = self.opened.upgrade().unwrap_or_else(|| Arc::new(Opened(self.replica.clone())));
-            self.opened = Arc::downgrade(&opened);
-            let claim = Arc::new(Claim(self.replica.clone(), part.clone(), Waiters::default(), opened));
-            self.claims.push((purpose, part.clone(), claim.2.clone(), Arc::downgrade(&claim)));
-            claim
-        });
-        claim.2.fetch_add(1, Relaxed);
-        claim
+        let is_same = |it: &(Purpose, Arc<Part>, _)| (it.0, &it.1) == (purpose, part);
+        self.claims.iter().find(|it| is_same(it)).and_then(|(.., claim)| claim.upgrade()).unwrap_or_else(
+            || {
+                self.claims.retain(|it| !is_same(it));
+                let opened = self.opened.upgrade().unwrap_or_else(|| Arc::new(Opened(self.replica.clone())));
+                self.opened = Arc::downgrade(&opened);
+                let claim = Arc::new(Claim(self.replica.clone(), part.clone(), opened));
+                self.claims.push((purpose, part.clone(), Arc::downgrade(&claim)));
+                claim
+            },
+        )
     }
 
     /// What is staged already stays so for as long.
@@ -181,14 +167,8 @@ impl<R: StoredReplica> Entry<R> {
         self.staged_seconds_left = self.staged_seconds_left.max(seconds);
     }
 
-    /// What is still in flight for readers that have all gone yields as a prefetch does.
     pub fn claims(&self) -> impl Iterator<Item = (Purpose, &Arc<Part>)> {
-        self.claims.iter().filter(|(.., claim)| claim.strong_count() > 0).map(
-            |(purpose, part, waiters, _)| {
-                let is_cancelled = *purpose == Purpose::Reader && waiters.load(Relaxed) == 0;
-                (if is_cancelled { Purpose::Prefetch } else { *purpose }, part)
-            },
-        )
+        self.claims.iter().filter(|(.., claim)| claim.strong_count() > 0).map(|it| (it.0, &it.1))
     }
 
     pub fn is_claimed_for(&self, purpose: Purpose) -> bool {

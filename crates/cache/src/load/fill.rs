@@ -56,12 +56,6 @@ pub enum SealError {
 #[derive(Default)]
 pub(super) struct CancelOnDrop(pub Arc<AtomicBool>);
 
-impl Drop for Fill {
-    fn drop(&mut self) {
-        self.claim.give_up();
-    }
-}
-
 impl Fill {
     pub(super) fn new(copier: Copier, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
         Self { folder: claim.0.folder_of(claim.part()), copier, claim, preempted }
@@ -181,10 +175,9 @@ impl Fill {
         }
     }
 
-    /// Changes again and again while a reader waits for the space of a prefetch, or of a fill that has been dropped.
-    pub fn preemptions(&self) -> watch::Receiver<()> {
-        let subscribe = || self.copier.ledger.lock().versions[&self.manifest().digest()].preempt.subscribe();
-        self.preempted.clone().unwrap_or_else(subscribe)
+    /// Changes again and again while a reader waits for this prefetch's space, even after the fill has been dropped.
+    pub fn preemptions(&self) -> Option<watch::Receiver<()>> {
+        self.preempted.clone()
     }
 
     /// Readies a complete version for its readers, and gives its directory: exactly its files in its home

@@ -1,6 +1,5 @@
 //! Whose turn it is for space: readers before prefetches, and otherwise in order of arrival.
 
-pub(crate) mod backfill;
 mod drain;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -44,7 +43,7 @@ impl WaitKind {
         matches!(self, Self::Moving | Self::Copying)
     }
 
-    /// Those behind may pass it, into room that is of no use to it.
+    /// Those behind may pass it, into a tier that it cannot use.
     pub fn is_stuck(self) -> bool {
         matches!(self, Self::Blocked | Self::Copying)
     }
@@ -54,8 +53,6 @@ struct Waiter {
     /// Never empty.
     models: Vec<ModelRef>,
     placement: Placement,
-    /// What it would take of each tier, if it all lay there.
-    whole: Space,
     kind: WaitKind,
     /// From when it is a reader that is first in line, and blocked.
     drains: Option<Drains>,
@@ -65,16 +62,16 @@ struct Waiter {
 #[derive(PartialEq)]
 pub(crate) struct Ahead {
     first: Option<(Place, WaitKind)>,
-    /// Whether they are all stuck, so that it might pass them.
-    may_pass: bool,
+    /// The tier in which it might pass them, and whether it may do so now.
+    way_past: Option<(Tier, bool)>,
 }
 
 impl Queue {
-    pub fn join(&mut self, requests: &[Request], whole: Space) -> Place {
+    pub fn join(&mut self, requests: &[Request]) -> Place {
         self.next_number += 1;
         let place = (requests[0].priority, self.next_number);
         let (models, placement) = (requests.iter().map(Request::model).collect(), requests[0].placement);
-        self.waiters.insert(place, Waiter { models, placement, whole, kind: WaitKind::Moving, drains: None });
+        self.waiters.insert(place, Waiter { models, placement, kind: WaitKind::Moving, drains: None });
         place
     }
 
@@ -114,10 +111,8 @@ impl Queue {
 
     pub fn look_ahead(&self, place: Place) -> Ahead {
         let first = self.ahead_of(place).next().map(|(&place, it)| (place, it.kind));
-        Ahead {
-            first,
-            may_pass: first.is_some_and(|it| it.1.is_stuck()) && self.check_passing(place).is_ok(),
-        }
+        let tier = first.filter(|it| it.1.is_stuck()).and_then(|_| self.tier_left_alone(place));
+        Ahead { first, way_past: tier.map(|tier| (tier, self.check_passing(place).is_ok())) }
     }
 
     /// For a load that needs new space.
@@ -127,10 +122,11 @@ impl Queue {
         Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
     }
 
-    /// What each of those who are stuck ahead might take of a tier.
-    pub fn needs_ahead(&self, place: Place, tier: Tier) -> impl Iterator<Item = u64> {
-        let stuck = self.ahead_of(place).map(|it| it.1).filter(|it| it.kind.is_stuck());
-        stuck.filter(move |it| it.placement.tiers().contains(&tier)).map(move |it| it.whole[tier])
+    /// The memory tier that none of those who are stuck ahead can use.
+    pub fn tier_left_alone(&self, place: Place) -> Option<Tier> {
+        let stuck = || self.ahead_of(place).filter(|(_, it)| it.kind.is_stuck());
+        let is_left_alone = |tier: &Tier| stuck().all(|(_, it)| !it.placement.tiers().contains(tier));
+        [Tier::Ram, Tier::Accel].into_iter().find(is_left_alone)
     }
 
     /// For a load that may pass those who are stuck. It still waits for the others, who will be in shortly.

@@ -474,7 +474,7 @@ async fn a_prefetch_that_has_yielded_waits_its_turn_though_a_reader_loads_anothe
     let _reader = cache.admit(part(&a, [0], &[]), |_| {}).await.unwrap();
     let in_flight = cache.admit(request.clone(), |_| {}).await.unwrap();
     assert!(matches!(poll(part(&b, 0..3, &[])), Decision::Wait(_)));
-    assert!(in_flight.preemptions().has_changed().unwrap());
+    assert!(in_flight.preemptions().unwrap().has_changed().unwrap());
     assert!(matches!(poll(request), Decision::Wait(WaitingFor::Turn { .. })));
     assert!(matches!(poll(prefetch(part(&a, [0], &[]))), Decision::Enter(_)));
 }

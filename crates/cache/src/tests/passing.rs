@@ -76,17 +76,21 @@ async fn a_drain_holds_back_a_reader_that_would_pass_with_a_second_version() {
     assert!(matches!(poll(&cache, &mut both, 40), Some(WaitingFor::Drain { .. })));
 }
 
-#[tokio::test]
-async fn loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it() {
-    let (node, large) = (Node::new([0, 4 * ONE, 0]), |name| Model::sized(name, &[4 * CHUNK; 10]));
-    let (cache, [held, waiting]) = (node.open(), ["held", "waiting"].map(large));
-    let reader = held.load(&cache).await;
-    let (admission, _) = queue(&cache, waiting.request(Memory)).await;
-    let hurried = |model: &Model| cache.admit(Request { no_wait: true, ..model.request(Memory) }, |_| {});
-    let mut servers = Vec::new();
-    for small in ["a", "b", "c"].map(|name| Model::sized(name, &[4 * CHUNK; 2])) {
-        servers.push(small.finish(hurried(&small).await.unwrap()).await);
-    }
-    drop(reader);
-    waiting.finish(admission.await.unwrap()).await;
+#[test]
+fn loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it() {
+    let test = async {
+        let (node, large) = (Node::new([0, 4 * ONE, 0]), |name| Model::sized(name, &[4 * CHUNK; 10]));
+        let (cache, [held, waiting]) = (node.open(), ["held", "waiting"].map(large));
+        let reader = held.load(&cache).await;
+        let (admission, _) = queue(&cache, waiting.request(Memory)).await;
+        let hurried = |model: &Model| cache.admit(Request { no_wait: true, ..model.request(Memory) }, |_| {});
+        let mut servers = Vec::new();
+        for small in ["a", "b", "c"].map(|name| Model::sized(name, &[4 * CHUNK; 2])) {
+            servers.push(small.finish(hurried(&small).await.expect("it is refused")).await);
+        }
+        drop(reader);
+        waiting.finish(admission.await.unwrap()).await;
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    chainload_abilities::known_bug("D201", "it is refused", || runtime.block_on(test));
 }

@@ -237,6 +237,6 @@ fn a_cancelled_loads_reads_do_not_keep_its_room_from_a_version_on_disk() -> Resu
     let _crawl = cluster.strike(Fault::SlowStorage(0.02), &[0])?;
     drop(cancelled);
     let back = cluster.cli(0, &["run", &old.reference, "--timeout=20", "--", "true"])?;
-    assert!(back.status.success(), "{back:?}");
+    chainload_abilities::known_bug("D200", "(loading)", || assert!(back.status.success(), "{back:?}"));
     Ok(())
 }

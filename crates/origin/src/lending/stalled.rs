@@ -1,13 +1,13 @@
 //! Lenders that take calls, but of whose last chunk no byte came. Their path may drop large packets, and each read
-//! that they are given costs its load seconds. So they get none, for any version, unless our own storage fails us.
+//! that they are given costs its load seconds. So for a while they get none, for any version, unless our own storage fails us.
 
 use std::{collections::HashMap, net::SocketAddr, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// Longer than a restart's loads. To go without one lender costs little.
-const REST: Duration = Duration::from_secs(600);
+/// Its path may have healed, and promise 11 gives an idle node this long to take over slow reads.
+const REST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct StalledLenders(Mutex<HashMap<SocketAddr, Instant>>);

@@ -3,13 +3,9 @@
 //! A request that ends with no answer, or with 401, takes the pooled connections with it, since they may all be dead.
 //! The next reads the credentials afresh.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use http::{Request, Response, StatusCode, Uri, header::RETRY_AFTER};
+use http::{Request, Response, StatusCode, header::RETRY_AFTER};
 use hyper::body::Incoming;
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
@@ -29,9 +25,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 type Pool = BoxCloneService<Request<Body>, Response<Incoming>, BoxError>;
 
 struct Connection {
-    kubeconfig: Option<PathBuf>,
-    /// As at the start, since it tells one fleet from another.
-    server: Uri,
+    /// As at the start, since it tells one fleet from another. Only the files that it names are read again.
+    kubeconfig: Option<Kubeconfig>,
     pool: Mutex<Option<Pool>>,
 }
 
@@ -40,10 +35,11 @@ struct Doubt<'a>(&'a Connection);
 
 /// Also returns the server and the namespace, as text.
 pub fn connect(kubeconfig: Option<PathBuf>) -> Result<(Client, String), BoxError> {
-    let config = read_config(kubeconfig.as_deref())?;
+    let kubeconfig = kubeconfig.map(Kubeconfig::read_from).transpose()?;
+    let config = read_config(kubeconfig.clone())?;
     let (pool, Config { cluster_url: server, default_namespace, .. }) = (Some(pool(&config)?).into(), config);
     let address = format!("{server} {default_namespace}");
-    let connection = Arc::new(Connection { kubeconfig, server, pool });
+    let connection = Arc::new(Connection { kubeconfig, pool });
     let service = tower::service_fn(move |request| connection.clone().send(request));
     Ok((Client::new(service, default_namespace), address))
 }
@@ -77,12 +73,8 @@ impl Connection {
         if let Some(pool) = self.pool.lock().clone() {
             return Ok(pool);
         }
-        let this = self.clone();
-        let make = move || {
-            let mut config = read_config(this.kubeconfig.as_deref())?;
-            config.cluster_url = this.server.clone();
-            pool(&config)
-        };
+        let kubeconfig = self.kubeconfig.clone();
+        let make = move || pool(&read_config(kubeconfig)?);
         let made = tokio::task::spawn_blocking(make).await??;
         Ok(self.pool.lock().get_or_insert(made).clone())
     }
@@ -94,15 +86,13 @@ impl Drop for Doubt<'_> {
     }
 }
 
-fn read_config(kubeconfig: Option<&Path>) -> Result<Config, BoxError> {
-    let Some(path) = kubeconfig else {
+fn read_config(kubeconfig: Option<Kubeconfig>) -> Result<Config, BoxError> {
+    let Some(kubeconfig) = kubeconfig else {
         return Ok(Config::incluster().map_err(|it| format!("outside a pod, give --kubeconfig ({it})"))?);
     };
     // It waits for nothing.
-    let mut config = futures::executor::block_on(Config::from_custom_kubeconfig(
-        Kubeconfig::read_from(path)?,
-        &Default::default(),
-    ))?;
+    let mut config =
+        futures::executor::block_on(Config::from_custom_kubeconfig(kubeconfig, &Default::default()))?;
     // The library would send a final newline as part of the token.
     if let Some(file) = config.auth_info.token_file.take() {
         let token = std::fs::read_to_string(&file).map_err(|it| format!("cannot read {file}: {it}"))?;

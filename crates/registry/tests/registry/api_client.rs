@@ -110,6 +110,8 @@ async fn a_renewed_token_is_used_at_once_even_if_it_ends_in_a_newline() {
     *token.lock() = "second";
     assert!(!client.is_answered(1).await);
     fs::write(client.dir.path().join("token"), "second\n").unwrap();
+    // Whatever that says by now is for another cluster.
+    fs::write(client.dir.path().join("kubeconfig"), "{}").unwrap();
     assert!(client.is_answered(1).await);
 }
 

@@ -142,6 +142,12 @@ async fn a_node_that_returns_in_another_domain_is_not_absent() {
     let moved = Registry::start(RegistryConfig { me, ..config(backend, "a1") }).unwrap();
     until("joining", || moved.is_connected()).await;
     assert_eq!(moved.roster().await.unwrap().absent, [peer("b1")]);
+
+    let mut me = Peer { domain: "c".into(), ..peer("b1") };
+    me.addr.set_port(7401);
+    let namesake = Registry::start(RegistryConfig { me, ..config(backend, "b1") }).unwrap();
+    until("joining", || namesake.is_connected()).await;
+    assert_eq!(namesake.roster().await.unwrap().absent, [peer("b1")], "it is another agent of that machine");
 }
 
 #[tokio::test]

@@ -84,7 +84,7 @@ struct Session {
     queued: Vec<Weak<ChunkSet>>,
     /// What the node was last told to fetch before the rest, for the sake of some of the waiters.
     favoured: Option<ChunkSet>,
-    /// Of the latest load.
+    /// Of the latest load, if that is a prefetch.
     preemption: Option<Preemption>,
     /// The name under which the manifest is sought, and that lenders are told.
     model: Option<ModelRef>,
@@ -320,7 +320,7 @@ impl Session {
                     self.context.storage.clone(),
                     self.origin.take(),
                 ));
-                self.preemption = Some(Preemption::of(&fill));
+                self.preemption = Preemption::of(&fill);
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, model, reply));
             }
@@ -617,7 +617,7 @@ impl Session {
         if is_unwanted && self.preemption.take_if(Preemption::is_overdue).is_some() {
             tracing::info!(
                 version = version.short(),
-                "giving up fetches that nobody waits for, since a reader needs their room"
+                "giving up a prefetch's fetches, since a reader needs their room"
             );
             self.tell(Event::Abandon);
         }

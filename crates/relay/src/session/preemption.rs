@@ -1,4 +1,4 @@
-//! When to give up the fetches of a prefetch that has yielded, or of a cancelled load. Each keeps its room from the reader that needs it.
+//! When to give up the fetches of a prefetch that has yielded. Each keeps the prefetch's room from the reader that needs it.
 
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,9 @@ pub struct Preemption {
 }
 
 impl Preemption {
-    pub fn of(fill: &Fill) -> Self {
-        Self { demands: fill.preemptions(), since: None }
+    /// `None` for a reader's fill.
+    pub fn of(fill: &Fill) -> Option<Self> {
+        Some(Self { demands: fill.preemptions()?, since: None })
     }
 
     /// Whether a reader still asks for the room, a grace after one first did.
