@@ -4,12 +4,13 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 from subprocess import PIPE
 
 import pytest
 import test_chart
-from conftest import BINARY, Cluster, wait_until
+from conftest import BINARY, Cluster, known_bug, wait_until
 from held_store import HeldStore
 from test_chart import CHART, LEAST
 
@@ -114,3 +115,26 @@ def test_uninstalling_leaves_the_declared_pins_of_another_release(cluster: Clust
     env["CHAINLOAD_SOCKET"] = str(leaving.socket)
     subprocess.run(hook["command"] + hook["args"], env=env, check=True)
     assert [it["pinned"] for it in json.loads(staying.command("ls", "--json").stdout)] == [True]
+
+
+def test_what_is_declared_is_staged_again_after_an_uninstall(cluster: Cluster, tmp_path: Path) -> None:
+    model, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    (tmp_path / "models").write_text(f'models = [{{ model = "{model}" }}]')
+    agent.command("apply", str(tmp_path / "models"), check=True)
+
+    def is_cached() -> bool:
+        return bool(json.loads(agent.command("ls", "--json", check=True).stdout))
+
+    pods = json.dumps({"items": [{"spec": {"nodeName": "node0"}}]})
+    chainload = f'exec "{shutil.which(BINARY)}" "$@"'
+    env = with_programs(tmp_path, curl=f"echo '{pods}'", sleep="", chainload=chainload)
+    env["CHAINLOAD_SOCKET"] = str(agent.socket)
+    hook = ["bash", CHART / "files/evict-all.sh", "chainload", "chainload"]
+    wait_until(lambda: subprocess.run(hook, env=env).returncode == 0 and not is_cached())
+    agent.kill()
+    agent.start()
+    deadline = time.monotonic() + 15
+    while not is_cached() and time.monotonic() < deadline:
+        time.sleep(0.5)
+    with known_bug("V200", "it is not staged"):
+        assert is_cached(), "it is not staged"

@@ -49,7 +49,8 @@ tiers:
     # An upgrade may raise this only by what every node has free: see resources.mayPreempt.
     gibibytes: null
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
-    # Set mount to false if the node does that itself. The pins go in `state`, beside this folder.
+    # Set mount to false if the node does that itself. The pins go in `state`, beside this folder,
+    # so its parent must outlast a reboot: with the disk tier on, `pin` is refused if that is a tmpfs.
     hostPath: /var/lib/chainload/ram
     mount: true
     # Add noswap on Linux 6.4 and later, if nodes have swap.

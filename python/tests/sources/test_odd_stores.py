@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import product
 from pathlib import Path
 from urllib.parse import unquote
@@ -414,6 +415,22 @@ def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster, st
     move_all(cluster.dir / "away", cluster.store)
     agent.process.send_signal(signal.SIGCONT)
     assert (load.wait(), mistyped.wait()) == (0, 66)
+
+
+@pytest.mark.parametrize("case", ["prefetch", "prefetch a cached version", "pin a tag"])
+def test_prefetch_and_pin_wait_for_such_a_store_too(cluster: Cluster, case: str) -> None:
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    if case != "prefetch":
+        agent.command("run", ref, "--", "true", check=True)
+    agent.kill()
+    move_all(cluster.store, cluster.dir / "away")
+    agent.start()
+    command = agent.spawn(case.split()[0], "m:prod" if "tag" in case else ref)
+    with suppress(subprocess.TimeoutExpired):
+        command.wait(timeout=60)
+    with known_bug("B201", "it has failed"):
+        assert not command.returncode, "it has failed"
 
 
 @pytest.mark.parametrize("folder", ["versions", "tags"])

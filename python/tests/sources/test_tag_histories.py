@@ -361,6 +361,14 @@ def test_a_backup_whose_head_is_newer_than_its_moves_has_the_tag(rig: Rig, lacks
     assert [version for version, _ in rig.history()] == [2, *kept]
 
 
+def test_a_tag_whose_last_move_is_lost_gives_no_earlier_version(rig: Rig) -> None:
+    rig.tag(0, 1)
+    del rig.bucket.objects[f"{HEAD}@moves@2"]
+    found = rig.cluster.command("resolve", "m:prod", "--store", rig.bucket.store)
+    with known_bug("B200", "it has gone back"):
+        assert (found.returncode, found.stdout.strip()) != (0, rig.refs[0]), "it has gone back"
+
+
 @pytest.mark.parametrize("write", range(WRITES - 1))
 def test_back_fails_if_the_tag_has_moved_since_it_looked(rig: Rig, write: int) -> None:
     rig.tag(0, 1)

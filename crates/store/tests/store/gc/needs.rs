@@ -268,6 +268,21 @@ async fn what_people_have_saved_among_the_uploads_is_never_deleted() {
 }
 
 #[tokio::test]
+async fn nor_is_what_they_added_to_an_upload_and_published_with_an_earlier_release() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    publish_step(store, root, UPLOAD, "m", 1).await;
+    write(&root.join(UPLOAD), &[("own", vec![2])]);
+    as_if_uploaded(root, publish(store, UPLOAD, "m").await);
+    for _ in 0..2 {
+        fates(store, &ruthless()).await;
+    }
+    assert!(listed(store).await.is_empty());
+    let is_there = root.join(UPLOAD).join("own").exists();
+    chainload_abilities::known_bug("A200", "it is deleted", || assert!(is_there, "it is deleted"));
+}
+
+#[tokio::test]
 async fn the_next_holder_of_a_claim_clears_every_killed_download_but_for_what_a_version_needs() {
     let root = tempfile::tempdir().unwrap();
     let (root, store, url) = (root.path(), &open(root.path()), "oci://registry.invalid/m:v1");
