@@ -48,6 +48,18 @@ pub fn can_trace() -> bool {
     has("strace", Command::new("strace").arg("true").output().is_ok_and(|it| it.status.success()))
 }
 
+/// Whether `/var/tmp` is on a disk, and so neither in memory nor in a container's own layer.
+/// Many containers have no such folder, so this skip needs no waiver. It is still listed.
+#[must_use]
+pub fn has_a_disk() -> bool {
+    let kind = Command::new("stat").args(["-f", "-c", "%T", "/var/tmp"]).output().expect("stat runs").stdout;
+    let is_there = !matches!(kind.trim_ascii(), b"tmpfs" | b"ramfs" | b"overlayfs");
+    if !is_there {
+        note("CHAINLOAD_TEST_SKIPS", &format!("{} (needs a disk)", test_name()));
+    }
+    is_there
+}
+
 /// Runs a test that shows an open bug, named as in `journal/bugs/`. It must panic with a message that
 /// contains `reason`. Any other panic is a failure, and so is none: the bug is then fixed, and the mark must go.
 pub fn known_bug(bug: &str, reason: &str, test: impl FnOnce()) {

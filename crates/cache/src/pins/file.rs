@@ -3,13 +3,15 @@
 //! Its first line is the checksum of the second, which is the list in JSON.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use chainload_model::Digest;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, renameat, statat};
 
 use super::{
@@ -20,6 +22,9 @@ use crate::tiers::root::{require_own, sync_with_those_above};
 
 /// Before the checksum. 0.4.0 takes such a file for damaged, and so changes no pin, where it would obey old orders again.
 const FORMAT: &[u8] = b"2 ";
+
+/// The folder of each file whose last write was synced, all the way from the root. On a busy disk each sync is slow.
+static ANCHORED: Mutex<BTreeMap<PathBuf, (u64, u64)>> = Mutex::new(BTreeMap::new());
 
 /// One that is missing is blank, and one that is damaged is `InvalidData`.
 pub(super) fn read(path: &Path) -> io::Result<List> {
@@ -61,11 +66,9 @@ pub(super) fn write(path: &Path, read: FolderId, bytes: &[u8], keeps_room: bool)
     let place = chainload_paths::make_dirs(folder_of(path))?;
     require_own(&place)?;
     let (folder, name) = (File::open(&place)?, Path::new(path.file_name().unwrap_or_default()));
-    let found = folder.metadata()?;
-    if read.map_or_else(
-        || statat(&folder, name, AtFlags::empty()).is_ok(),
-        |it| it != (found.dev(), found.ino()),
-    ) {
+    let id = folder.metadata().map(|it| (it.dev(), it.ino()))?;
+    let is_there = statat(&folder, name, AtFlags::empty()).is_ok();
+    if read.map_or(is_there, |it| it != id) {
         return Err(io::Error::other("its folder has just been replaced").into());
     }
     let (draft, flags) =
@@ -74,10 +77,13 @@ pub(super) fn write(path: &Path, read: FolderId, bytes: &[u8], keeps_room: bool)
     let mut file = open()?;
     file.write_all(bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
     file.sync_all()?;
+    // A new folder may have an old one's id, but not its file.
+    let is_anchored = ANCHORED.lock().remove(path) == Some(id) && is_there;
     let renamed = renameat(&folder, &draft, &folder, name).map_err(io::Error::from);
     renamed
-        .and_then(|()| sync_with_those_above(&folder, &place))
+        .and_then(|()| if is_anchored { folder.sync_all() } else { sync_with_those_above(&folder, &place) })
         .map_err(|it| Trouble::Unsure(it.to_string()))?;
+    ANCHORED.lock().insert(path.into(), id);
     if keeps_room {
         _ = open().and_then(|mut next| next.write_all(&vec![b' '; bytes.len()]));
     }

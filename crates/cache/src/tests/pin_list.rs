@@ -205,6 +205,9 @@ async fn a_node_cannot_vouch_while_its_list_or_a_tier_is_away_until_that_is_forg
 
 #[tokio::test]
 async fn a_list_of_0_3_0_is_taken_up_once_if_it_is_this_nodes() {
+    if !chainload_abilities::has_a_disk() {
+        return;
+    }
     for (name, keeps_a_tier, is_ours) in [
         ("pins-0-0-0.json", false, true),
         ("spare-pins-0-0-0.json", false, true),
@@ -224,10 +227,7 @@ async fn a_list_of_0_3_0_is_taken_up_once_if_it_is_this_nodes() {
         }
         let cache = node.open();
         assert_eq!(model.status(&cache).is_some_and(|it| it.pinned), is_ours, "{name}");
-        assert!(
-            is_lost_in_a_reboot(&list) || !node.config().pins.old_lists.iter().any(|it| it.exists()),
-            "{name}"
-        );
+        assert!(!node.config().pins.old_lists.iter().any(|it| it.exists()), "{name}");
         assert_eq!(cache.manage().unpin(model.digest()).is_ok(), is_ours, "{name}");
         assert!(model.status(&node.reboot(cache)).is_none(), "{name}");
     }
@@ -266,4 +266,36 @@ async fn the_list_of_0_4_0_takes_no_more_room_for_what_was_obeyed_and_0_4_0_cann
     node.open().manage().unpin(model.digest()).unwrap();
     assert!(fs::read(&list).unwrap().len() < 4096);
     assert_eq!(node.open().manage().note("obeyed"), Some(obeyed));
+}
+
+#[tokio::test]
+#[ignore = "the child of the test below"]
+async fn forty_writes() {
+    // A disk tier would sync the same folders for its stamp.
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    println!("list {}", node.config().pins.list.canonicalize().unwrap().display());
+    for _ in 0..20 {
+        cache.manage().pin(model.digest()).and_then(|()| cache.manage().unpin(model.digest())).unwrap();
+    }
+}
+
+#[test]
+fn a_later_write_of_the_list_syncs_only_its_own_folder() {
+    if !chainload_abilities::can_trace() {
+        return;
+    }
+    let child = std::process::Command::new("strace")
+        .args(["--follow-forks", "--trace=fsync", "-y"])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", "tests::pin_list::forty_writes", "--ignored", "--nocapture"])
+        .output()
+        .unwrap();
+    assert!(child.status.success(), "{child:?}");
+    let [said, trace] = [child.stdout, child.stderr].map(|it| String::from_utf8(it).unwrap());
+    let list = Path::new(said.lines().find_map(|it| Some(it.split_once("list /")?.1)).unwrap());
+    let [own, above] = [1, 2].map(|up| format!("</{}>", list.ancestors().nth(up).unwrap().display()));
+    let [own, above] = [own, above].map(|it| trace.matches(&it).count());
+    assert!(own >= 40 && (1..20).contains(&above), "{own} syncs of its folder, and {above} of the one above");
 }

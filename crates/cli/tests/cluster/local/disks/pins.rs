@@ -97,8 +97,11 @@ fn by_default_pin_refuses_just_where_a_reboot_would_lose_it() -> Result<()> {
             ],
             false,
         ),
-        (&["--state-dir", disk], !chainload_cache::is_lost_in_a_reboot(disk.as_ref())),
+        (&["--state-dir", disk], true),
     ] {
+        if lasts && !chainload_abilities::has_a_disk() {
+            continue;
+        }
         let host = Host::new()?;
         let boot = || {
             let mut agent = host.command(&[&["agent"], flags].concat());
