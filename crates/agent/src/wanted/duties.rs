@@ -149,7 +149,10 @@ impl Obeyed {
         let named =
             wanted.orders.iter().map(|it| &it.model).chain(wanted.rollouts.iter().map(|it| &it.model));
         let named = HashSet::<_>::from_iter(named.map(|it| it.digest).chain(held.keys().copied()));
-        self.versions.retain(|digest, it| named.contains(digest) || it.unsettled.is_some());
+        // An earlier record does not show which marks are still needed.
+        if reviewed.is_none_or(|it| it <= latest) {
+            self.versions.retain(|digest, it| named.contains(digest) || it.unsettled.is_some());
+        }
         duties
     }
 

@@ -73,6 +73,30 @@ impl Pair {
         }
     }
 
+    /// Takes the node's word for a version in which it had parted from its model, and holds it to that from now on.
+    fn rejoin(&mut self, version: u8, record: &Record) {
+        if !self.parted.remove(&version) {
+            return;
+        }
+        self.inexact.remove(&version);
+        let live =
+            self.real.review(record).rollouts.into_iter().filter(|it| it.0.model == model(version) && !it.1);
+        self.plain.rollouts.retain(|it| it.0 != version);
+        self.plain.rollouts.extend(live.map(|it| (version, it.0)));
+        for (plain, real) in
+            [(&mut self.plain.cached, &self.real.cached), (&mut self.plain.pinned, &self.real.pinned)]
+        {
+            plain.remove(&version);
+            plain.extend(real.get(&version));
+        }
+        self.kept = &self.real.cached & &self.plain.cached;
+    }
+
+    fn catch_up(&mut self, record: &mut Record, told: Option<u64>) {
+        self.real.catch_up(record, told);
+        assert_eq!(self.real.catch_up(record, None), 0, "an order is carried out twice");
+    }
+
     /// Returns how many versions it is held to exactly.
     fn compare(&mut self, record: &Record) -> usize {
         let ids = |rollouts: Vec<&Rollout>| BTreeSet::from_iter(rollouts.into_iter().map(|it| it.id.clone()));
@@ -110,6 +134,7 @@ fn play(seed: u64) -> usize {
         Pair { real: Machine::new(name), link: Link::Present, plain, kept, inexact, parted }
     });
     let mut backup = pairs[0].real.back_up();
+    let (mut past, mut glances) = (vec![Record::default()], fastrand::Rng::with_seed(!seed));
     for step in 0..45 {
         // The clock of the agent that takes the command may be anywhere.
         record.date = random.u64(..1 << 40) >> random.u32(..40);
@@ -164,14 +189,26 @@ fn play(seed: u64) -> usize {
                 pair.real.leased.clear();
                 pair.real.restart();
                 if std::mem::replace(&mut pair.link, link) != Link::Present && link == Link::Present {
-                    pair.real.catch_up(&mut record, None);
+                    pair.catch_up(&mut record, None);
                     exact += pair.compare(&record);
                 }
             }
         }
         for pair in pairs.iter_mut().filter(|it| it.link == Link::Present) {
-            pair.real.catch_up(&mut record, told);
+            let is_meant =
+                targets(which).include(&pair.real.me.member) && pair.real.cached.contains(&version);
+            pair.catch_up(&mut record, told);
             pair.compare(&record);
+            if told.is_some() && is_meant {
+                pair.rejoin(version, &record);
+            }
+        }
+        // A node is shown the record as it once was, or empty, and does nothing about it.
+        past.push(record.clone());
+        if glances.u8(..4) == 0 {
+            let (node, stale) = (glances.usize(..2), glances.usize(..past.len()));
+            println!("node {node} is shown record {stale}");
+            pairs[node].real.review(&past[stale]);
         }
     }
     // Its state is restored from any earlier day, or from before the first.

@@ -1,5 +1,7 @@
 //! The record's rules one at a time, and the stand-ins for a record and a node that the [simulation](super::simulation) shares.
 
+use std::{cell::OnceCell, rc::Rc};
+
 use chainload_client::{
     ModelRef,
     command::{Action, Outcome},
@@ -31,9 +33,11 @@ pub(super) fn rollout(version: u8, which: usize) -> Rollout {
     Rollout::deserialize(rollout).unwrap()
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Record {
     wishes: Wishes,
+    /// The wishes, read once for all the reviews until the next edit.
+    parsed: Rc<OnceCell<Wanted>>,
     pub number: u64,
     pub date: u64,
 }
@@ -44,7 +48,7 @@ impl Record {
         let mut edit = Edit::new(self.number, self.wishes.clone());
         plan(&mut edit);
         make_room(&mut edit);
-        self.wishes = edit.outcome();
+        (self.wishes, self.parsed) = (edit.outcome(), Rc::default());
     }
 
     pub fn order(&mut self, verb: Verb, version: u8, which: usize) {
@@ -123,11 +127,11 @@ impl Machine {
         let held =
             |it: &u8| (model(*it).digest, Held { model: model(*it), is_pinned: self.pinned.contains(it) });
         let held = self.cached.union(&self.pinned).map(held).collect();
-        self.obeyed.review(0, &record.wanted(), &self.me, &held)
+        self.obeyed.review(0, record.parsed.get_or_init(|| record.wanted()), &self.me, &held)
     }
 
-    /// As an agent does. It is asked how the order with the number `told` went.
-    pub fn catch_up(&mut self, record: &mut Record, told: Option<u64>) {
+    /// As an agent does. It is asked how the order with the number `told` went. Returns how many it carried out.
+    pub fn catch_up(&mut self, record: &mut Record, told: Option<u64>) -> usize {
         if self.obeyed.last_ticket().is_some() {
             let commands = self.obeyed.commands(self.ticket, &record.wanted(), &self.me);
             record.edit(|edit| {
@@ -136,6 +140,7 @@ impl Machine {
             self.obeyed.settle(self.ticket, record.number, &record.wanted(), &self.me);
         }
         self.heard = record.number;
+        let mut done = 0;
         for _ in 0..2 {
             let Duties { pins, rollouts, evictions } = self.review(record);
             for duty in pins.iter().chain(&evictions) {
@@ -148,11 +153,13 @@ impl Machine {
                     _ if self.pinned.contains(&version) => Outcome::Pinned,
                     _ => (self.cached.remove(&version), Outcome::Done).1,
                 };
+                done += usize::from(outcome == Outcome::Done);
                 self.obeyed.handle_outcome(duty, &outcome, told == Some(duty.number));
             }
             let new = rollouts.into_iter().filter(|it| !it.1 && self.staged.insert(it.0.id.clone()));
             self.cached.extend(new.map(|it| it.0.model.digest.0[0]));
         }
+        done
     }
 }
 
@@ -201,6 +208,8 @@ fn a_node_that_has_missed_more_than_the_record_remembers_still_obeys_and_keeps_t
         .into_iter()
         .for_each(|it| record.order(Verb::Evict, it, 0));
     record.evict_others(MOST_SPENT + 1, &targets(0));
+    let kept = record.wanted().orders.iter().filter(|it| it.model.digest.0[0] == 255).count();
+    assert_eq!(kept, MOST_SPENT + 1, "the newest is not yet spent");
     record.edit(|it| _ = start(it, &rollout(staged, 0), Duration::MAX, true));
     assert!(record.wanted().orders.iter().all(|it| it.verb == Verb::Pin || it.model.digest.0[0] == 255));
     node.act(None, loaded);
@@ -296,26 +305,34 @@ fn look(
     let (now, has) =
         (Resolved { model: model(version), in_store }, (!is_foreign).then_some(fleets.model.clone()));
     let seen = Sighting { now, before: agreed.clone(), has };
+    let before = record.wanted().rollouts;
     record.edit(|it| move_tag(it, "m:prod", &seen));
     if seen.may_follow(&fleets) {
         *agreed = Some(seen.into_agreement());
     }
     let rollouts = record.wanted().rollouts;
     assert_eq!(rollouts[0].model, model(9), "it has left its place in the file");
+    assert_eq!(
+        before[1].id == rollouts[1].id,
+        before[1].model == rollouts[1].model,
+        "one rollout for each move"
+    );
     rollouts[1].model.clone()
 }
 
-fn declared(now: Resolved) -> Record {
-    let (mut record, file) = (
-        Record::default(),
-        [
-            rollout(9, 0),
-            Rollout { declared: Some("m:prod".into()), model: now.model.clone(), ..rollout(0, 0) },
-        ],
-    );
+/// Returns whether it was accepted.
+fn apply(record: &mut Record, seen: Sighting) -> bool {
+    let tagged = Rollout { declared: Some("m:prod".into()), model: seen.now.model.clone(), ..rollout(0, 0) };
+    let mut is_accepted = false;
     record.edit(|it| {
-        _ = declare(it, &file, &[("m:prod".into(), Sighting { now, before: None, has: None })].into())
+        is_accepted = declare(it, &[rollout(9, 0), tagged], &[("m:prod".into(), seen)].into()).is_ok()
     });
+    is_accepted
+}
+
+fn declared(now: Resolved) -> Record {
+    let mut record = Record::default();
+    assert!(apply(&mut record, Sighting { now, before: None, has: None }));
     record
 }
 
@@ -328,6 +345,11 @@ proptest! {
             last = if now.0 < last.0 { last } else { now };
             prop_assert_eq!(look(&mut record, &mut agreed, now, false), model(last.1));
         }
+        // A late sighting does not revive a declaration that has ended.
+        record.edit(|it| _ = declare(it, &[], &BTreeMap::new()));
+        let now = Resolved { in_store: 99, model: model(7) };
+        record.edit(|it| move_tag(it, "m:prod", &Sighting { now, before: agreed, has: Some(model(last.1)) }));
+        prop_assert_eq!((record.wanted().rollouts.len(), record.wishes.len()), (0, 1));
     }
 
     /// Each step is by a node whose mirror gets further, or else by one with another store.
@@ -347,7 +369,20 @@ proptest! {
                     look(&mut record, agreed, (*place as u64, moves[*place]), false)
                 }
             };
-            prop_assert_eq!(followed, model(moves[nodes.iter().map(|it| it.0).max().unwrap()]));
+            prop_assert_eq!(&followed, &model(moves[nodes.iter().map(|it| it.0).max().unwrap()]));
+
+            // An `apply` from there is refused, unless that store names the fleet's version.
+            let (place, agreed) = nodes[node].clone();
+            let seen = match is_foreign {
+                true => Sighting { now: Resolved { in_store: 99, model: model(7) }, before: None, has: None },
+                false => {
+                    let now = Resolved { in_store: place as u64, model: model(moves[place]) };
+                    Sighting { now, before: agreed, has: Some(followed.clone()) }
+                }
+            };
+            let (is_current, mut trial) = (seen.now.model == followed, record.clone());
+            prop_assert_eq!(apply(&mut trial, seen), is_current);
+            prop_assert_eq!(&trial.wanted().rollouts[1].model, &followed);
         }
     }
 }
