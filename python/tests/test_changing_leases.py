@@ -148,7 +148,8 @@ def test_a_change_that_is_under_way_ends_with_the_engine(cluster: Cluster, end: 
     follower = Follower(cluster, "sh", "-c", f"echo; read line; exit {end}", then=change)
     follower.tag(follower.publish())
     wait_until(follower.calls)
-    time.sleep(0.2)  # Or it would be killed before it has left its process group.
+    if change != "sleep 60 | cat":
+        time.sleep(0.2)  # Or it would be killed before it has left its process group.
     if end < 0:
         follower.run.send_signal(-end)
         follower.run.wait()

@@ -80,11 +80,16 @@ def test_the_request_of_a_killed_command_undoes_no_later_one(cluster: Cluster, h
         assert resolve(cluster, bucket.store) == refs[2]
 
 
-def test_a_crowd_that_sets_one_tag_all_succeed_and_share_no_number(cluster: Cluster) -> None:
-    with Bucket(dict(FOLDERS)) as bucket, ThreadPoolExecutor(18) as pool:
-        list(pool.map(lambda ref: tag(cluster, ref, bucket.store), publish_all(cluster, bucket) * 6))
+@pytest.mark.parametrize("versions", [18, 3])
+def test_a_crowd_that_sets_one_tag_all_succeed_and_share_no_number(cluster: Cluster, versions: int) -> None:
+    with Bucket({f"{it}/w": bytes([it]) for it in range(versions)}) as bucket, ThreadPoolExecutor(18) as pool:
+        refs = [cluster.index(str(it), store=bucket.store) for it in range(versions)]
+        list(pool.map(lambda ref: tag(cluster, ref, bucket.store), refs * (18 // versions)))
         moves = {(it.path, it.body) for it in bucket.log if writes_tag(it) and re.search(r"%40\d+$", it.path)}
-        assert len(moves) == len(dict(moves)) >= len(FOLDERS)
+        assert len(moves) == len(dict(moves)) >= versions
+        words = ["tag-history", "m:prod", "--json", "--moves=99", "--store", bucket.store]
+        history = [it["model"] for it in json.loads(cluster.command(*words, check=True).stdout)]
+        assert set(history) == set(refs) and len(history) <= 18
 
 
 @pytest.mark.parametrize("lacking", [404, 403])

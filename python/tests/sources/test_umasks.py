@@ -14,14 +14,31 @@ ACL = "system.posix_acl_access"
 POWERLESS = ["setpriv", "--inh-caps=-chown", "--bounding-set=-chown"]
 
 
-def publish(cluster, folder, umask):
-    """Publishes and tags it. Returns the manifest, the record and the tag."""
+@pytest.fixture(params=[True, False], ids=["a move", "a repeat"])
+def is_move(request: pytest.FixtureRequest) -> bool:
+    """Whether the second `tag` names another version. Only then does it add a file."""
+    return request.param
+
+
+def publish_another(cluster: Cluster) -> str:
+    (cluster.store / "another").mkdir()
+    (cluster.store / "another/w").write_bytes(b"other weights")
+    words = ["publish", "another", "--name=m", "--store", cluster.store]
+    return cluster.command(*words, umask=0o022, check=True).stdout.strip()
+
+
+def publish(cluster, folder, umask, is_move=False):
+    """Publishes and tags it. Returns the manifest, the record and the tag, and then any second move."""
     (cluster.store / folder).mkdir()
     (cluster.store / folder / "w").write_bytes(b"weights")
     store = ["--store", cluster.store]
     ref = cluster.command("publish", folder, "--name=m", *store, umask=umask, check=True).stdout.strip()
-    cluster.command("tag", ref, "prod", *store, umask=umask, check=True)
-    names = [f"manifests/{ref[2:]}", f"versions/{ref}", "tags/m@prod@moves"]
+    cluster.command(
+        "tag", publish_another(cluster) if is_move else ref, "prod", *store, umask=umask, check=True
+    )
+    names = [f"manifests/{ref[2:]}", f"versions/{ref}", "tags/m@prod@moves"] + [
+        "tags/m@prod@moves@2"
+    ] * is_move
     return [cluster.store / ".chainload" / name for name in names]
 
 
@@ -29,60 +46,64 @@ def publish(cluster, folder, umask):
     ("first", "second", "mode"),
     [(0o022, 0o077, 0o644), (0o027, 0o077, 0o640), (0o077, 0o077, 0o600), (0o077, 0o022, 0o644)],
 )
-def test_a_second_publish_or_tag_keeps_the_readers_of_the_first(cluster, first, second, mode):
+def test_a_second_publish_or_tag_keeps_the_readers_of_the_first(cluster, first, second, mode, is_move):
     assert {stat.S_IMODE(it.stat().st_mode) for it in publish(cluster, "a", first)} == {0o666 & ~first}
-    assert {stat.S_IMODE(it.stat().st_mode) for it in publish(cluster, "b", second)} == {mode}
+    assert {stat.S_IMODE(it.stat().st_mode) for it in publish(cluster, "b", second, is_move)} == {mode}
 
 
-def test_it_keeps_a_private_files_owner_and_group(cluster):
+def test_it_keeps_a_private_files_owner_and_group(cluster, is_move):
     require("root", os.geteuid() == 0)
     for path in publish(cluster, "a", 0o027):
         shutil.chown(path, OTHER, OTHER)
-    found = [it.stat() for it in publish(cluster, "b", 0o077)]
+    found = [it.stat() for it in publish(cluster, "b", 0o077, is_move)]
     assert {(it.st_uid, it.st_gid, stat.S_IMODE(it.st_mode)) for it in found} == {(OTHER, OTHER, 0o640)}
 
 
-def test_it_keeps_an_acl_and_does_not_take_its_mask_for_the_groups_right(cluster):
+def test_it_keeps_an_acl_and_does_not_take_its_mask_for_the_groups_right(cluster, is_move):
     # The owner, one more user, the group, the mask, and others.
     rights = [(0x01, 6, -1), (0x02, 4, os.getuid()), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
     acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in rights)
     for path in publish(cluster, "a", 0o077):
         os.setxattr(path, ACL, acl)
-    assert {os.getxattr(it, ACL) for it in publish(cluster, "b", 0o077)} == {acl}
+    assert {os.getxattr(it, ACL) for it in publish(cluster, "b", 0o077, is_move)} == {acl}
 
 
-def tag_again(cluster, mode, umask, launcher=()):
+def tag_again(cluster, is_move, mode, umask, launcher=()):
     """Sets a tag that belongs to another user and group. Returns the outcome, and what the tag is then."""
     require("root", os.geteuid() == 0)
     _, record, tag = publish(cluster, "a", 0o022)
     shutil.chown(tag, OTHER, OTHER)
     tag.chmod(mode)
-    argv = [*launcher, BINARY, "tag", record.name, "prod", "--store", cluster.store]
+    ref = publish_another(cluster) if is_move else record.name
+    argv = [*launcher, BINARY, "tag", ref, "prod", "--store", cluster.store]
     return subprocess.run(argv, umask=umask, capture_output=True, text=True), tag.stat()
 
 
-def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster):
-    tagged, tag = tag_again(cluster, 0o640, umask=0o007)
+def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster, is_move):
+    tagged, tag = tag_again(cluster, is_move, 0o640, umask=0o007)
     assert (tagged.returncode, tag.st_gid, stat.S_IMODE(tag.st_mode)) == (0, OTHER, 0o640)
 
 
-def can_read_tag(cluster: Cluster, user: int, group: int) -> bool:
+def can_read_tag(cluster: Cluster, is_move: bool, user: int, group: int) -> bool:
     as_them = {"user": user, "group": group, "extra_groups": [], "capture_output": True}
     return not subprocess.run(
-        ["cat", "m@prod@moves", "m@prod@moves@1"], cwd=cluster.store / ".chainload/tags", **as_them
+        ["cat", "m@prod@moves", f"m@prod@moves@{1 + is_move}"],
+        cwd=cluster.store / ".chainload/tags",
+        **as_them,
     ).returncode
 
 
-def test_the_new_group_can_read_too(cluster):
-    tag_again(cluster, 0o640, umask=0o027)
-    assert [can_read_tag(cluster, OTHER + 1, it) for it in (OTHER, os.getegid(), OTHER + 1)] == [1, 1, 0]
+def test_the_new_group_can_read_too(cluster, is_move):
+    tag_again(cluster, is_move, 0o640, umask=0o027)
+    groups = OTHER, os.getegid(), OTHER + 1
+    assert [can_read_tag(cluster, is_move, OTHER + 1, it) for it in groups] == [1, 1, 0]
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o640])
-def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster, mode):
-    assert tag_again(cluster, mode, umask=0o077, launcher=POWERLESS)[0].returncode == 0
+def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster, is_move, mode):
+    assert tag_again(cluster, is_move, mode, umask=0o077, launcher=POWERLESS)[0].returncode == 0
     readers = [(OTHER, OTHER + 1), (OTHER + 1, OTHER), (OTHER + 1, os.getegid())]
-    assert [can_read_tag(cluster, *it) for it in readers] == [True, mode == 0o640, False]
+    assert [can_read_tag(cluster, is_move, *it) for it in readers] == [True, mode == 0o640, False]
 
 
 def test_the_first_move_keeps_the_readers_of_an_earlier_releases_tag(cluster: Cluster) -> None:
@@ -94,15 +115,17 @@ def test_the_first_move_keeps_the_readers_of_an_earlier_releases_tag(cluster: Cl
     assert {stat.S_IMODE(it.stat().st_mode) for it in tags.glob("m@prod@*")} == {0o640}
 
 
-def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster):
+def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster, is_move):
     require("mount", subprocess.run(["mount", "-t", "ramfs", "none", cluster.store]).returncode == 0)
-    tagged, tag = tag_again(cluster, 0o600, umask=0o077, launcher=POWERLESS)
+    tagged, tag = tag_again(cluster, is_move, 0o600, umask=0o077, launcher=POWERLESS)
     assert (tagged.returncode, tag.st_uid) == (77, OTHER)
 
 
-def test_where_there_are_no_acls_a_publisher_is_told_that_its_group_is_shut_out(cluster: Cluster) -> None:
+def test_where_there_are_no_acls_a_publisher_is_told_that_its_group_is_shut_out(
+    cluster: Cluster, is_move: bool
+) -> None:
     require("mount", subprocess.run(["mount", "-t", "ramfs", "none", cluster.store]).returncode == 0)
-    tagged, tag = tag_again(cluster, 0o640, umask=0o007)
+    tagged, tag = tag_again(cluster, is_move, 0o640, umask=0o007)
     assert (tagged.returncode, tag.st_gid, stat.S_IMODE(tag.st_mode)) == (0, OTHER, 0o640)
     assert "keeps its old group" in tagged.stderr
 

@@ -154,9 +154,14 @@ impl Race {
 
     fn check_caps(&self, _: &mut Rng) -> Result<()> {
         thread::sleep(Duration::from_millis(5));
-        for (dir, cap) in self.cluster.nodes.iter().flat_map(tiers) {
+        for node in &self.cluster.nodes {
+            let state = walkdir::WalkDir::new(node.disk_dir.join("state")).into_iter().flatten();
+            let used: u64 = state.filter_map(|it| Some(it.metadata().ok()?.blocks() * 512)).sum();
+            ensure!(used <= 2 << 20, "the spares of {} take {used} bytes", node.name);
+        }
+        for (node, (dir, cap)) in self.cluster.nodes.iter().flat_map(|it| tiers(it).map(|tier| (it, tier))) {
             // A walk takes time. What two walks both find was all there in the moment between them.
-            let (first, second) = (occupied(dir), occupied(dir));
+            let (first, second) = (occupied(node, dir), occupied(node, dir));
             let in_both = first.iter().filter(|(path, _)| second.contains_key(*path));
             // A file has two names while it is opened to be filled.
             let by_inode: HashMap<_, _> = in_both.map(|(_, it)| (it.ino(), it.blocks() * 512)).collect();
@@ -179,7 +184,7 @@ impl Race {
         let is_stamp =
             |path: &Path| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with("folder."));
         let left_in = |dir| {
-            occupied(dir)
+            occupied(node, dir)
                 .into_keys()
                 .filter(|path| !is_stamp(path) && !path.ends_with("probe") && !path.ends_with("granule"))
         };
@@ -252,8 +257,12 @@ fn tiers(node: &Node) -> [(&Path, u64); 3] {
 }
 
 /// Everything in the cache's folder under a tier's directory. Beside it, the disk has a spare of the node's state.
-fn occupied(dir: &Path) -> HashMap<PathBuf, fs::Metadata> {
+fn occupied(node: &Node, dir: &Path) -> HashMap<PathBuf, fs::Metadata> {
     let entries = walkdir::WalkDir::new(dir).same_file_system(true).min_depth(2).into_iter().flatten();
-    let entries = entries.filter(|entry| !entry.path().starts_with(dir.join("state")));
+    let is_spare = |path: &Path| {
+        let name = path.strip_prefix(node.disk_dir.join("state")).ok().and_then(Path::to_str);
+        name.is_some_and(|it| it.starts_with("spare-") || it.starts_with("owner"))
+    };
+    let entries = entries.filter(|entry| !is_spare(entry.path()));
     entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?))).collect()
 }

@@ -32,14 +32,17 @@ async fn a_tag_moves_between_published_versions_only() {
 #[tokio::test]
 async fn a_tag_that_two_move_at_once_always_names_one_of_their_versions() {
     let root = tempfile::tempdir().unwrap();
-    write(root.path(), &[("1/a", vec![1]), ("2/a", vec![2])]);
     let (store, tag) = (open(root.path()), "m:prod".parse::<Tag>().unwrap());
-    let models = [publish(&store, "1", "m").await, publish(&store, "2", "m").await];
+    let mut models = Vec::new();
+    for version in 0..21u8 {
+        write(&root.path().join(version.to_string()), &[("a", vec![version])]);
+        models.push(publish(&store, &version.to_string(), "m").await);
+    }
     store.tag(&models[0], "prod").await.unwrap();
     let moves = Cell::new(0);
-    let point_at = async |model| {
+    let point_at = async |own: &[ModelRef]| {
         let store = open(root.path());
-        for _ in 0..10 {
+        for model in own {
             store.tag(model, "prod").await.unwrap();
             moves.set(moves.get() + 1);
         }
@@ -49,13 +52,17 @@ async fn a_tag_that_two_move_at_once_always_names_one_of_their_versions() {
             assert!(models.contains(&store.resolve(&tag).await.unwrap()));
         }
     };
-    tokio::join!(point_at(&models[0]), point_at(&models[1]), read);
+    tokio::join!(point_at(&models[1..11]), point_at(&models[11..]), read);
     let tags = store.versions(None).await.unwrap().versions.into_iter().flat_map(|version| version.tags);
     assert_eq!(Vec::from_iter(tags), ["prod"]);
     let names = fs::read_dir(root.path().join(".chainload/tags")).unwrap();
     let names = Vec::from_iter(names.map(|it| it.unwrap().file_name().into_string().unwrap()));
     let history = store.history(&tag, 99).await.unwrap();
-    assert!((2..=1 + 20).contains(&history.len()), "no command moves it twice");
+    assert_eq!(history.len(), 1 + 20, "each command moves it once");
+    assert!(
+        models.iter().all(|it| history.iter().any(|step| step.model.as_ref() == Some(it))),
+        "a move is lost"
+    );
     assert_eq!(history[0].model, store.resolve(&tag).await.ok());
     assert!(!names.iter().any(|name| name.contains('#')), "a draft is left");
 }

@@ -72,10 +72,11 @@ fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_
     assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
     let recorded = stored_record(&cluster)?;
     fs::write(&file, sound)?;
-    cluster.start_agents([1])?;
+    // Each node of the lab has its own address for etcd, and an agent adds a new one to the record.
+    let latecomer = start_with(&cluster, 1, &[("--etcd", &flag(&cluster, 0, "--etcd"))])?;
     wait_until("a latecomer stages it", || cached(&cluster, 1, &next)["ready"] == true)?;
     assert!(cached(&cluster, 1, &old).is_null());
-    cluster.nodes[1].kill_agent();
+    drop(latecomer);
     assert_eq!(stored_record(&cluster)?, recorded, "a target has written to the registry");
     printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
     assert_eq!(wanted(&cluster, 0), [""; 0], "it is back");

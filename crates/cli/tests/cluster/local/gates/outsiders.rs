@@ -32,10 +32,12 @@ fn it_waits_for_the_whole_version_and_then_outlives_the_gate() -> Result<()> {
     Ok(())
 }
 
-/// It prints the names of the weights that it finds, and then `unreadable` if they do not open.
+/// It prints the names of the weights that it finds, and then whether the first is `read`, `absent` or `unreadable`.
 fn globber(path: &str) -> Result<Bystander> {
     let mut outsider = Bystander::after("true")?;
-    let script = "set -- $0/*.bin; echo ${1##*/}; cat $1 2>&1 | grep -q No.such || echo unreadable";
+    let script = "set -- $0/*.bin; echo ${1##*/}; \
+        if said=$(cat $1 2>&1 >/dev/null); then echo read; \
+        else case $said in *such*) echo absent;; *) echo unreadable;; esac; fi";
     outsider.0.begin(&format!("sh -c '{script}' {path}"))?;
     Ok(outsider)
 }

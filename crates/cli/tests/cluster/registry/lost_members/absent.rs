@@ -279,3 +279,19 @@ fn a_node_that_only_its_mate_remembers_is_named_after_the_registry_is_emptied() 
     assert!(said.contains("node-1-1"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_node_that_freezes_straight_after_a_load_obeys_a_later_eviction_or_says_why_not() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    // Unlike `held_by`, this gives the load no time to reach the registry.
+    cluster.load(1, &model)?.served()?;
+    let frozen = cluster.strike(Fault::Freeze, &[1])?;
+    await_keys(&cluster, "members", 1)?;
+    assert!(matches!(evict_everywhere(&cluster, &model)?, (0, said) if said.contains("node-0-1")));
+    frozen.heal()?;
+    wait_until("it has obeyed or says why not", || {
+        cached(&cluster, 1, &model).is_null()
+            || outcome(&cluster, 0, &["status"]).unwrap().1.contains("did not see each other")
+    })
+}

@@ -37,6 +37,11 @@ pub fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String
     Ok(last)
 }
 
+/// The exit code that a fleet command which has failed with these words must have.
+pub fn code_for(said: &str) -> i32 {
+    if said.contains("may still obey") || said.contains("may have reached only part") { 74 } else { 1 }
+}
+
 pub fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {
     cluster.nodes[node].signal(Signal::TERM)?;
     wait_until("it has stopped", || cluster.nodes[node].exit_status().is_some())

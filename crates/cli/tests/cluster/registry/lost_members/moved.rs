@@ -43,7 +43,7 @@ fn nor_does_one_that_has_moved_to_a_folder_to_no_registry_or_to_an_etcd_that_it_
             std::thread::sleep(std::time::Duration::from_secs(from as u64 * 2));
             let name = &cluster.nodes[to].name;
             let (code, said) = outcome(&cluster, from, &["evict", &model.reference, "--nodes", name])?;
-            assert!(matches!(code, 1 | 74) && !cached(&cluster, to, &model).is_null(), "{flags:?}: {said}");
+            assert!(code == code_for(&said) && !cached(&cluster, to, &model).is_null(), "{flags:?}: {said}");
         }
         assert_eq!(json(&cluster, 0, "status")?["nodes"][1], Value::Null, "{flags:?}: it is listed");
     }
