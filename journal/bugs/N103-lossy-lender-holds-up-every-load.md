@@ -13,7 +13,7 @@ A lender whose chunk has stalled with no byte gets no reads for ten seconds, or 
 
 **A first try that fell short.** The new test still failed in 8 to 20 of 24 runs that shared eight cores, with loads of 5.2 s where 2.8 would do.
 We guessed that the load cancelled the read before it stalled, and judged the lender however the read ended: 17 of 24 still failed, and that was undone.
-The 5.2 s were the wait for a *reply*. On a busy machine the reply shares a packet with the chunk, and is lost with it. So a lender that is silent, and then takes a call within a second, is remembered too.
+The 5.2 s were the wait for a *reply*. On a busy machine the reply shares a packet with the chunk, and is lost with it. So a lender whose reply never comes is remembered too.
 
 **The rest was ten minutes at first.** A separate test healed the path and then slowed the loader's own storage. Its idle peer read 0 of 120 chunks, and loads timed out at 100 s, where 0.4.0 took 13.
 

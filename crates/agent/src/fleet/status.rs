@@ -121,7 +121,8 @@ impl Surveyor {
         let name = |it: &Member| (it.domain.clone(), it.node.clone());
         let mut named: HashSet<_> = members.iter().chain(&absent).map(name).collect();
         let missing = status.nodes.iter_mut().flat_map(|node| std::mem::take(&mut node.missing));
-        status.stopped.extend(missing.filter(|it| is_meant(it) && named.insert(name(it))));
+        let has_moved = |it: &Member| members.iter().any(|now| (&now.node, now.addr) == (&it.node, it.addr));
+        status.stopped.extend(missing.filter(|it| is_meant(it) && !has_moved(it) && named.insert(name(it))));
         status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| taken.contains(peer)).collect();

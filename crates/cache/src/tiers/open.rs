@@ -109,7 +109,7 @@ pub struct Tiers {
     roots: [Option<TierPath>; 3],
     /// What copies may take: each tier's cap, less its fence.
     pub caps: Space,
-    /// What the fence against older releases takes: a block on most disks, and nothing in memory.
+    /// What the fences against older releases take: a block each on most disks, and nothing in memory.
     pub(crate) fences: Space,
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
     pub granules: Space,
@@ -135,8 +135,8 @@ impl Tiers {
         slack_bytes: Option<u64>,
         watchdog: Arc<Watchdog>,
     ) -> Result<Self, OpenError> {
-        // Its fence alone would fill it.
-        config.disk.take_if(|it| (1..=DISK_ALIGN_BYTES).contains(&it.cap_bytes));
+        // Its two fences alone would fill it.
+        config.disk.take_if(|it| (1..=2 * DISK_ALIGN_BYTES).contains(&it.cap_bytes));
         let granules = Space([rustix::param::page_size() as u64; 3]);
         let mut tiers = Self {
             roots: [None, None, None],

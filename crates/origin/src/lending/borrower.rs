@@ -28,8 +28,6 @@ use crate::{
 };
 
 const BETWEEN_INQUIRIES: Duration = Duration::from_secs(1);
-/// After this, TCP repeats a call's first packet.
-const FIRST_TRY: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
@@ -69,7 +67,8 @@ impl Lenders {
         loop {
             let silence = Node::PROOF.max(patience(began.elapsed()));
             let reply = timeout(silence, frame::read(&mut connection, MAX_FRAME_BYTES)).await;
-            match reply.inspect_err(|_| _ = tokio::spawn(judge_silence(lender, storage.clone())))?? {
+            // A reply is lost with the chunk if they share a packet.
+            match reply.inspect_err(|_| storage.stalled_lenders.handle_stalled(lender))?? {
                 Reply::StillReading => continue,
                 Reply::Read => receive(&mut connection, lender, job, (began, false), storage).await?,
                 Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), storage).await?,
@@ -90,13 +89,6 @@ impl Lenders {
         let mut idle = self.0.lock();
         let place = idle.iter().position(|(other, ..)| *other == lender)?;
         idle.remove(place).map(|(_, connection, room)| (room, connection))
-    }
-}
-
-/// A reply is lost with the chunk if they share a packet. A lender that takes a call at once was neither down nor cut off.
-async fn judge_silence(lender: SocketAddr, storage: Arc<Storage>) {
-    if let Ok(Ok(_)) = timeout(FIRST_TRY, storage.caller.call(lender, &Hello::Lend)).await {
-        storage.stalled_lenders.handle_stalled(lender);
     }
 }
 

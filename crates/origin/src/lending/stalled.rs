@@ -1,4 +1,4 @@
-//! Lenders that take calls, but of whose last chunk no byte came. Their path may drop large packets, and each read
+//! Lenders of whose last chunk no byte came. Their path may drop large packets, and each read
 //! that they are given costs its load seconds. So for a while they get none, for any version, unless our own storage fails us.
 
 use std::{collections::HashMap, net::SocketAddr, time::Duration};
