@@ -175,6 +175,15 @@ The code and its reviews were written by language models. A *separate review* is
 - [testing-the-data-path](testing-the-data-path.md): Faults found in several links and lending, and verdicts on changed checks.
 - [eight-failures-under-load](eight-failures-under-load.md): Eight tests that failed on a busy machine, and why.
 
+## Mending 0.4.0
+
+- [testing-the-third-fixes](testing-the-third-fixes.md): What separate tests found in 0.4.0 and in its fixes, and what the fixes cost.
+- [who-may-enter-a-gate](who-may-enter-a-gate.md): Why the search for processes inside a mount went, and where an outsider waits.
+- [gc-needs-and-gaps](gc-needs-and-gaps.md): Which files may go, where a stopped run leaves a version, and time that nobody accounts for.
+- [fenced-moves](fenced-moves.md): A tag's moves fall in one order.
+- [loading-by-name](loading-by-name.md): A hook in the hub's client replaces the view of the user's cache.
+- [own-agents](own-agents.md): Which agent a `run` shares, and how a job ends.
+
 ## Making 55530738 trustworthy
 
 - [answers-apart](answers-apart.md): Every answer is a fresh, lone server's.

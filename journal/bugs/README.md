@@ -24,6 +24,7 @@ Bugs that were found in or since 55530738 are grouped by the part that they are 
 | D | Room on a node, the gate's service and local users |
 | E | Engines and the Python package |
 | F | Pins, evictions and rollouts |
+| K | The fleet's record, as 0.4.0 admitted it |
 | M | Reports, settings and the manual |
 | N | Loads that hang, fail or wait for another node |
 | Q | Checks |
@@ -31,7 +32,7 @@ Bugs that were found in or since 55530738 are grouped by the part that they are 
 
 ## What is left to do
 
-The known issues are all the open bugs that a run has shown. Where a fixed bug's file admits a remainder, it says whether that is gone, which open bug has it, or why it breaks no promise.
+Where a fixed bug's file admits a remainder, it says whether that is gone, which open bug has it, or why it breaks no promise.
 Each round of [separate reviews](../reviews-on-real-processes.md) has found new bugs, in the fixes too.
 
 **Leads,** from reading. No run has shown them.

@@ -1,0 +1,42 @@
+# Testing the fixes of 0.4.0
+
+Each separate test was made by a model that had not written the code, on the released binary or on a build of the fixes, with real processes. Each find has a control.
+
+| tried | build | finds | bred by a fix |
+| --- | --- | --: | --: |
+| The core, with some 38,000 calls checked against the promises | 0.4.0 | 6 | |
+| Clients and connectors | 0.4.0 | 9 | |
+| The operator's tools | 0.4.0 | 11 | |
+| `run`, its agent and the FUSE mount | bd5ad13b | 13 | 13 |
+| `gc`, tags and uploads | f2b84d07 | 13 | 11 |
+| The state directory and the record | e17c80f3 | 10 | 10 |
+| The queue, lenders and registries | fd30b051 | 8 | 6 |
+| `run` again | f4640e85 | 8 | 8 |
+| The store and the record again | b612b011 | 9 | 7 |
+| One node's edges | b612b011 | 8 | 5 |
+
+No test saw a wrong byte from the chains. But 60 of the 69 later finds were bred by fixes, and mends bred more in their turn. The commits after b612b011 have had no separate test.
+The fixes also made the source larger, by some 6,000 lines, where each was meant to replace a mechanism with a simpler one.
+
+**Undone,** since the new bug was worse than the old: [D200](bugs/D200-cancelled-load-keeps-its-room.md), [D201](bugs/D201-what-fits-waits-behind-a-stuck-load.md), and the others whose files say so.
+Both had a passing test, and one a property test. Each test shared its fix's picture of the system: one node, whole copies, one tier.
+
+**Changed tests.** A separate reading of 64 found 14 less strict. Twelve were restored, which showed F190. The other two are C113 and C114, cases that 0.4.0 passed by killing more than it had a right to.
+
+## What the fixes cost
+
+400 servers restart with no fault, scaled down, on a quiet machine of 32 cores. The two commits ran in turn.
+
+| commit | the slowest serves after | copies read | CPU seconds for each GB |
+| --- | --- | --: | --- |
+| 2571b83c | 86.9, 90.2 and 87.0 s | 1.01 | 45.0, 47.4 and 46.5 |
+| b612b011 | 87.0, 87.1 and 86.3 s | 1.01 | 45.7, 46.4 and 46.1 |
+
+So there is no difference, and both miss the goal of 86 s. A `stat` in an early start's mount takes 24 µs, against 3.7. The other interfaces were not timed.
+
+## Tests that failed now and then
+
+- The lossy lender was [N103](bugs/N103-lossy-lender-holds-up-every-load.md). With the fix it failed once more, at 15 s against 13, while the load average was near 200. The wait grows with the time that a call takes.
+- `a_loader_and_a_lender_whose_mounts_hang…` passed 288 of 288 runs at a load average of 37, in 8.6 s at most. With 30 at once on four cores, 15 of 90 passed its 12 s, with no stalled read among them: the test's throttled storage loses rate when it is woken late. It is unchanged.
+- `agents_that_start_with_their_loads_meet_in_etcd…` passed 160 of 160 runs on eight cores. Its cause was not found.
+- `a_denied_load_waits_for_its_lender_to_come_back` once exited with 77, two seconds after its paused lender resumed, at that load of 200. Its cause was not found.
