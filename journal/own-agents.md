@@ -27,12 +27,13 @@ A scheduler kills what a task leaves, so `run` must not exit first.
 | --- | --- |
 | A private tmpfs | It needs user namespaces, and no other task could reach it. |
 | `{}` as links to `/proc/PID/fd` | Nothing could delete those. But no container below the command could follow them. |
-| **Go on, and load the version again at its path** | Chosen. Open and mapped files are untouched. |
+| Go on, and load the version again at its path | Built, and undone. Open and mapped files are untouched, but the directory is missing for a while. |
+| **Stop the job with 65, and say why** | Chosen, since a wrong answer is worse than a stopped job. [E161](bugs/E161-logout-ends-a-job.md) stays open. |
 | Freeze the command before the first file goes | Nothing can delay the deletion, so that race would mostly be lost. |
 
-The price is a gap in which the directory is missing. **Wrong guess:** that a command would fail by itself then. A `glob` takes the error for no files, and a tester's job succeeded on no weights.
-So a job goes on only if its weights had been opened, and does not succeed while they are away. One that lists them again in the gap is [still fooled](bugs/E161a-second-look-after-a-logout.md).
-The loss of one file must still be fatal, and a large tier takes many seconds to delete. So two files bracket the tier in the folder's order, and whoever empties the folder takes one of them first.
+**Wrong guess:** that a command would fail by itself while the directory is missing. A `glob` takes the error for no files, and a job [succeeded on no weights](bugs/E161a-second-look-after-a-logout.md).
+**Second wrong guess:** that inotify shows whether the job has opened its weights. It reports anyone's `open`, and the agent opens every leased file.
+A large tier takes many seconds to delete. To name the cause in time, two files bracket the tier in the folder's order, and whoever empties the folder takes one of them first.
 
 ## Two conventions that we do not follow
 

@@ -177,7 +177,7 @@ def test_a_worker_keeps_just_its_version_if_run_and_its_keeper_are_killed(
 
 
 def test_a_later_version_that_is_changed_ends_the_command(cluster: Cluster) -> None:
-    follower = Follower(cluster, "sh", "-c", "dirname $(dirname {}); cat")
+    follower = Follower(cluster, "sh", "-c", "dirname {}; cat")
     follower.move_to(second := follower.publish())
     spoil(Path(follower.said.strip(), second.split("@")[1], "weights"))
     assert follower.run.wait() == 65

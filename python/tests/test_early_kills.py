@@ -136,7 +136,7 @@ def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
         on_step(shard)
     assert has_landed(SHARDS[-1])
     assert killed.is_set()
-    assert engine.stdout.readline() == f"whole {folder}/.\n"
+    assert engine.stdout.readline() == f"whole {folder}\n"
     wait_until(lambda: agent.command("ls").returncode == 0)
     assert "leased" in agent.command("evict", ref, stderr=subprocess.PIPE).stderr
     engine.stdin.close()

@@ -96,12 +96,30 @@ def test_a_failure_raises_whatever_the_trainer_does_with_sigchld(step, handler):
         signal.signal(signal.SIGCHLD, usual)
 
 
-def test_no_variable_makes_a_call_do_less_than_its_arguments_say(cluster, step, monkeypatch):
+def test_no_variable_changes_what_a_call_does(cluster, step, monkeypatch):
     agent, whole = cluster.add_agent(), chainload.publish(step, name="m", upload=True)
-    for name, value in {"EXCLUDE": "opt*", "ONLY": "weights.*", "DETACH": "1", "BACK": "1"}.items():
+    for name, value in {"ONLY": "weights.*", "DETACH": "1", "BACK": "1"}.items():
         monkeypatch.setenv(f"CHAINLOAD_{name}", value)
     assert chainload.publish(step, name="m", upload=True) == whole
     chainload.tag(whole, "prod")
     chainload.prefetch(whole, socket=agent.socket)
     listed = json.loads(agent.command("ls", "--json").stdout)
     assert [(it["model"], it["ready"], it.get("part_bytes")) for it in listed] == [(whole, True, None)]
+
+
+@pytest.mark.parametrize("name, glob", [("exclude", "opt*"), ("include", "weights.*")])
+def test_a_variable_narrows_the_files(step, monkeypatch, name, glob):
+    whole = chainload.publish(step, name="m", upload=True)
+    part = chainload.publish(step, name="m", upload=True, **{name: [glob]})
+    monkeypatch.setenv(f"CHAINLOAD_{name.upper()}", glob)
+    assert chainload.publish(step, name="m", upload=True) == part != whole
+
+
+@pytest.mark.parametrize("name, value", [("DOMAINS", "other"), ("NODES", "other"), ("SELECT", "pool=other")])
+def test_a_variable_narrows_the_nodes(cluster, step, monkeypatch, name, value):
+    agent, ref = cluster.add_agent(), chainload.publish(step, name="m", upload=True)
+    monkeypatch.setenv(f"CHAINLOAD_{name}", value)
+    with suppress(chainload.Error):
+        chainload.prefetch(ref, socket=agent.socket, timeout=3)
+    monkeypatch.delenv(f"CHAINLOAD_{name}")
+    assert json.loads(agent.command("ls", "--json").stdout) == []

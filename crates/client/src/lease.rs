@@ -110,11 +110,6 @@ impl Lease {
         &self.path
     }
 
-    /// The version, and the part of it, that this is a lease on.
-    pub fn subject(&self) -> (ModelRef, Option<Selection>) {
-        (self.last_look.model.clone(), self.last_look.part.clone())
-    }
-
     /// The file that is locked, in the folder of the version's copy.
     pub fn file(&self) -> &Path {
         &self.lock_path
@@ -165,7 +160,7 @@ impl Lease {
     }
 
     fn leased(&self) -> Leased {
-        let (model, part) = self.subject();
+        let (model, part) = (self.last_look.model.clone(), self.last_look.part.clone());
         Leased { model, part, path: self.path().into(), lease: self.lock_path.clone() }
     }
 

@@ -18,10 +18,11 @@ Place = str | os.PathLike[str]
 WARNING = re.compile(r"\s*(warning|error|WARN|ERROR)\b")
 # With this set, the command ends its output with `STATUS` and its exit code.
 STATUS_VARIABLE, STATUS = "_CHAINLOAD_PRINTS_STATUS", "\nstatus: "
-# A call's arguments alone say what it does. These may have been meant for the `run` that started us.
+# They would change what a call does, and may have been meant for the `run` that started us.
+# Those that narrow its files or nodes are obeyed, or it would do more than it was told.
 REQUEST_VARIABLES = {
-    *(f"CHAINLOAD_{it}" for it in ["INCLUDE", "EXCLUDE", "ONLY", "BASE", "UPLOAD", "ALLOW_INCOMPLETE"]),
-    *(f"CHAINLOAD_{it}" for it in ["BACK", "CANCEL", "DETACH", "TIER", "DOMAINS", "NODES", "SELECT"]),
+    f"CHAINLOAD_{it}"
+    for it in ["ONLY", "BASE", "UPLOAD", "ALLOW_INCOMPLETE", "BACK", "CANCEL", "DETACH", "TIER"]
 }
 # By the command's exit code.
 ERRORS: dict[int, type[_errors.Error]] = {

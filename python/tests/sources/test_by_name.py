@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 from checks import checkpoint, read_folder, size
-from conftest import BINARY, Cluster, require
+from conftest import BINARY, Cluster, known_bug, require
 from hub import Hub
 from test_first_run import PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
 from test_first_run import machine as machine
@@ -155,6 +155,31 @@ for name in "config.json", "original/notes":
     assert read_folder(theirs) == saved
     shutil.rmtree(theirs)
     assert snapshot(machine, **cache) == files
+
+
+def test_a_saved_link_does_not_dangle_in_the_users_cache(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    code = """import os
+folder = snapshot_download("org/llama")
+os.symlink(f"{folder}/model.safetensors", f"{folder}/other")
+open(f"{folder}/other")"""
+    for _ in range(2):
+        run = machine.start(URL, "--", *by_name(code))
+        assert "it is a link" in run.communicate()[1] and run.returncode == 0
+        assert all(it.exists() for it in machine.cache.rglob("*"))
+
+
+def test_a_second_save_replaces_the_first(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    for text in "first", "second":
+        code = f"""import os
+path = snapshot_download("org/llama") + "/merged"
+open(path + ".tmp", "w").write("{text}")
+os.replace(path + ".tmp", path)"""
+        machine.run(URL, "--", *by_name(code))
+    found = snapshot(machine)["merged"]
+    with known_bug("E210", "the first save"):
+        assert found == b"second", "it reads the first save"
 
 
 def test_a_command_keeps_its_folder_whatever_else_ends(hub: Hub, machine: Machine) -> None:

@@ -1,6 +1,5 @@
 """The agent that `run` starts: which store it serves, whose settings it has, and how a job ends."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -141,52 +140,28 @@ def test_a_job_that_is_cancelled_while_it_loads_leaves_nothing(
     assert not is_left and not any(machine.store.with_name("jobs").iterdir())
 
 
-def test_a_logout_ends_no_job_and_its_model_comes_back(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", files := checkpoint())
-    run = machine.start(URL, "--job=1", "--", *SERVE, launcher=AS_A_USER)
-    assert read_folder(Path(folder := folder_of(run))) == files
-    for _ in range(2):
-        log_out(home_of(folder))
-        wait_until(
-            lambda: run.poll() is not None or (home_of(folder) / "leased").exists() and os.path.exists(folder)
-        )
-        assert run.poll() is None and read_folder(Path(folder)) == files
-    wait_until(lambda: f"{run.pid}-" in str([*home_of(folder).glob("ram/*/*/lease-*")]))
-    time.sleep(1)
-    output_of(run)
-    assert not home_of(folder).exists()
-
-
-def look_after_a_logout(hub: Hub, machine: Machine, first: str, last: str) -> subprocess.Popen[str]:
-    """Its command lists the weights while they are away. The store is away too, until then."""
+def test_a_logout_ends_no_job_that_has_read_its_model(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
-    script = f"{first}; echo {{}}; read -r _; ls {{}}/ | grep -c safetensors; {last}"
+    script = "cat {}/model.* >/dev/null; echo {}; read -r _; sleep 3"
     run = machine.start(URL, "--job=1", "--", "sh", "-c", script, launcher=AS_A_USER)
-    home, uploads = home_of(folder_of(run)), machine.store / "chainload-uploads"
-    uploads.rename(away := machine.home / "away")
-    log_out(home)
-    assert run.stdin
-    with contextlib.suppress(BrokenPipeError):
-        print(file=run.stdin, flush=True)
-    assert folder_of(run) in ("0", "")
-    if last != "true":
-        away.rename(uploads)
-    return run
+    log_out(home_of(folder_of(run)))
+    run.communicate()
+    with known_bug("E161", "was stopped"):
+        assert run.returncode == 0, "it was stopped"
 
 
-@pytest.mark.parametrize("first, last", [("true", "sleep 100"), ("cat {}/model.* >/dev/null", "true")])
+@pytest.mark.parametrize("first", ["true", "sleep 3", "cat {}/model.* >/dev/null"])
+@pytest.mark.parametrize("last", ["true", "sleep 100"])
 def test_a_job_that_a_logout_may_have_left_with_no_weights_fails(
     hub: Hub, machine: Machine, first: str, last: str
 ) -> None:
-    run = look_after_a_logout(hub, machine, first, last)
-    assert "RemoveIPC" in run.communicate()[1] and run.returncode == 65
-
-
-def test_a_job_that_looks_again_while_its_model_is_away_fails(hub: Hub, machine: Machine) -> None:
-    wait = "until [ -e {}/config.json ]; do sleep 0.1; done; sleep 3"
-    run = look_after_a_logout(hub, machine, "cat {}/model.* >/dev/null", wait)
-    with known_bug("E161a", "found no weights"):
-        assert run.wait() != 0, "it found no weights, and succeeded"
+    """In 3 s, the agent has opened the weights."""
+    hub.push("org/llama", checkpoint())
+    script = f"{first}; echo {{}}; read -r _; ls {{}}/ | grep -c safetensors; {last}"
+    run = machine.start(URL, "--job=1", "--", "sh", "-c", script, launcher=AS_A_USER)
+    log_out(home_of(folder_of(run)))
+    errors = run.communicate(timeout=60)[1]
+    assert run.returncode == 65 and "RemoveIPC" in errors and "loginctl enable-linger" in errors
 
 
 def test_an_agent_whose_store_was_deleted_gives_up_its_memory(hub: Hub, machine: Machine) -> None:

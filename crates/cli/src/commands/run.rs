@@ -39,7 +39,7 @@ use self::{
     on_change::OnChange,
     readiness::Readiness,
     supervisor::inherited::hand_down,
-    words::{Labelled, as_a_directory, is_json_that_would_break, substitute},
+    words::{Labelled, is_json_that_would_break, substitute},
 };
 use super::note_choice;
 use crate::{output, progress::Meter, signals, units};
@@ -206,9 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
     let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
     let mut command = Command::new(&words[0]);
-    command
-        .args(&words[1..])
-        .envs(held().map(|(version, lease)| (version.variable(), as_a_directory(lease.path()))));
+    command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());
     // They chose among the hub's files, and would trim a checkpoint that the command publishes.
     if versions.iter().any(|it| first_use::hub_name(&it.model).is_some()) {
@@ -241,7 +239,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let arriving = Vec::from_iter(
         models.iter().zip(&leases).take(awaited.len()).map(|(model, lease)| client.arriving(model, lease)),
     );
-    let minder = node.into_minder(&leases, args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
+    let minder = node.into_minder(args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
     let leases = Leases::new(leases)?;
     if args.release_when_ready || args.on_change.is_some() {
         hand_down(leases.shelf()?)?;

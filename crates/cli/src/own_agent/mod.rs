@@ -10,7 +10,6 @@ pub mod job;
 pub mod minder;
 mod orders;
 pub mod process;
-mod reading;
 
 use std::{
     env,

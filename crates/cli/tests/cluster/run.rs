@@ -28,7 +28,7 @@ fn the_directory_streams_and_exit_code_pass_through() -> Result<()> {
     let output = child.wait_with_output()?;
     let stdout = String::from_utf8(output.stdout)?;
     let dir = stdout.lines().next().unwrap();
-    assert_eq!(stdout, format!("{dir}\n--model={}/x,{{}}\ntyped\n", dir.trim_end_matches("/.")));
+    assert_eq!(stdout, format!("{dir}\n--model={dir}/x,{{}}\ntyped\n"));
     assert!(output.stderr.ends_with(b"complaint\n"));
     assert_eq!(output.status.code(), Some(42));
     model.check(dir.as_ref())
@@ -38,10 +38,26 @@ fn the_directory_streams_and_exit_code_pass_through() -> Result<()> {
 fn tools_that_follow_no_link_see_the_files() -> Result<()> {
     let ((cluster, model), copies) = (one_node()?, tempfile::tempdir()?);
     let script = r#"cd $1; cp -r $0 a; cp -r $CHAINLOAD_MODEL_DIR b; chmod -R u+w .
-        [ $(tar c $0 2>&- | wc -c) -gt 400000 ] && find $0 -type f | grep -q ."#;
+        [ $(tar c $0 2>&- | wc -c) -gt 400000 ] && find $0 -type f | grep -q . && echo seen; exit 0"#;
     let mut run = command(&cluster, 0, &["run", &model.reference, "--", "sh", "-ec", script, "{}"]);
-    assert!(run.arg(copies.path()).status()?.success());
-    ["a", "b"].iter().try_for_each(|it| model.check(&copies.path().join(it)))
+    let output = run.arg(copies.path()).output()?;
+    assert!(output.status.success());
+    chainload_abilities::known_bug("C110", "saw no files", || {
+        assert_eq!(output.stdout, b"seen\n", "they saw no files");
+        ["a", "b"].iter().for_each(|it| model.check(&copies.path().join(it)).unwrap());
+    });
+    Ok(())
+}
+
+/// Transformers, `rsync` and the key of a compile cache go by it.
+#[test]
+fn the_last_word_of_the_directory_is_the_digest() -> Result<()> {
+    let (cluster, model) = one_node()?;
+    let script = "echo ${0##*/} ${CHAINLOAD_MODEL_DIR##*/}";
+    let output = command(&cluster, 0, &["run", &model.reference, "--", "sh", "-c", script, "{}"]).output()?;
+    let digest = model.reference.split_once('@').unwrap().1;
+    assert_eq!(String::from_utf8(output.stdout)?, format!("{digest} {digest}\n"));
+    Ok(())
 }
 
 #[test]

@@ -56,9 +56,9 @@ impl Held {
     }
 
     fn judge(&self, each: impl Fn(&Lease) -> Result<(), Error>) -> Result<(), Error> {
-        let (leases, all) =
-            (self.leases.all(), |leases: &[Arc<Lease>]| leases.iter().try_for_each(|it| each(it)));
-        self.minder.as_ref().map_or_else(|| all(&leases), |it| it.judge(&leases, all))
+        let verdict = self.leases.all().iter().try_for_each(|it| each(it));
+        self.minder.iter().for_each(|it| it.follow(verdict.is_ok()));
+        verdict
     }
 
     /// Due before a success is reported.
@@ -70,8 +70,7 @@ impl Held {
         }
         // First too, since the agent mends the path when it is asked.
         self.check()?;
-        self.judge(Lease::look_last).and_then(|()| self.check())?;
-        self.minder.as_ref().map_or(Ok(()), Minder::check_all_are_back)
+        self.judge(Lease::look_last).and_then(|()| self.check())
     }
 }
 

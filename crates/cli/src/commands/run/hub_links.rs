@@ -74,6 +74,10 @@ fn settle(path: &Path, ours: &Path, theirs: &Path, is_over: bool) {
 }
 
 fn share(saved: &Path, place: &Path, is_whole: bool) -> io::Result<()> {
+    if saved.is_symlink() {
+        // One that leads nowhere makes the hub's client call the whole repository corrupt.
+        return Err(io::Error::other("it is a link, which may lead nowhere once the command has ended"));
+    }
     place.parent().map_or(Ok(()), fs::create_dir_all)?;
     match fs::hard_link(saved, place) {
         Err(error) if error.kind() == io::ErrorKind::CrossesDevices && is_whole && saved.is_file() => {

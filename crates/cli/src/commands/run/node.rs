@@ -8,7 +8,7 @@ use std::{
 };
 
 use chainload_client::{
-    AnyRef, Client, DEFAULT_SOCKET, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, Stage,
+    AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, Refusal, RefusalKind, Stage,
 };
 
 use super::{
@@ -180,8 +180,8 @@ impl Node {
     }
 
     /// Due once we have our leases.
-    pub fn into_minder(self, leases: &[Lease], needs_an_agent: bool) -> std::io::Result<Option<Minder>> {
-        self.own_agent.map(|agent| Minder::new(agent, leases, needs_an_agent)).transpose()
+    pub fn into_minder(self, needs_an_agent: bool) -> std::io::Result<Option<Minder>> {
+        self.own_agent.map(|agent| Minder::new(agent, needs_an_agent)).transpose()
     }
 }
 

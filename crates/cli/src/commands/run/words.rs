@@ -3,7 +3,7 @@
 use std::{
     ffi::{OsStr, OsString},
     os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
+    path::Path,
     str::FromStr,
 };
 
@@ -37,13 +37,12 @@ impl FromStr for Labelled {
     }
 }
 
-/// A version's path is a symbolic link, which `cp -r`, `tar` and `find` follow only if a name comes after it.
-/// A `/` would not do, since `tar` drops that.
-pub fn as_a_directory(path: &Path) -> PathBuf {
-    path.join(".")
+/// As it is, with no ending, since programs go by its last word.
+pub fn as_a_directory(path: &Path) -> &Path {
+    path
 }
 
-/// Puts each directory in place of its `{label}`, spelt [as one](as_a_directory) unless a name follows. `{{}}` is a plain `{}`, and other braces stay as they are.
+/// Puts each directory in place of its `{label}`. `{{}}` is a plain `{}`, and other braces stay as they are.
 pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
     let (mut result, mut rest) = (OsString::new(), word.as_bytes());
     while let Some(at) = rest.iter().position(|&byte| byte == b'{') {
@@ -54,9 +53,6 @@ pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
             choices.find_map(|(pattern, value)| Some((value, after.strip_prefix(pattern.as_bytes())?)));
         let (value, after) = chosen.unwrap_or((OsStr::new("{"), after));
         result.extend([OsStr::from_bytes(before), value]);
-        if value.as_bytes().starts_with(b"/") && !after.starts_with(b"/") {
-            result.push("/.");
-        }
         rest = after;
     }
     result.push(OsStr::from_bytes(rest));
@@ -75,6 +71,6 @@ pub fn is_json_that_would_break(word: &OsStr) -> bool {
 #[test]
 fn only_known_labels_are_replaced() {
     let directories = [("", Path::new("/{draft}")), ("draft", Path::new("/d"))];
-    let word = substitute(OsStr::new(r#"{"model":"{draft}"} {} {}/x {{}} {other} {"#), &directories);
-    assert_eq!(word, r#"{"model":"/d/."} /{draft}/. /{draft}/x {} {other} {"#);
+    let word = substitute(OsStr::new(r#"{"model":"{draft}"} {} {{}} {other} {"#), &directories);
+    assert_eq!(word, r#"{"model":"/d"} /{draft} {} {other} {"#);
 }

@@ -96,7 +96,7 @@ fn an_unprivileged_agent_undoes_what_root_does_to_its_folders_whether_the_scrub_
         ("cd ..; rm -r model; mkdir model", true),
         ("chmod -R 000 .", false),
         ("cp -a top extra; touch -r top .", false),
-        ("rm ${0%/.}; mkdir ${0%/.}; touch $0/x", false),
+        ("rm $0; mkdir $0; touch $0/x", false),
     ];
     for scrub_every in ["0", "0.1"] {
         let agent = host.agent(&["--scrub-every", scrub_every])?;

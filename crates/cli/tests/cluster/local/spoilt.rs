@@ -224,8 +224,7 @@ fn so_does_a_write_through_a_mapping_that_stays_and_the_deleting_of_its_path_or_
         let host = host.unprivileged()?;
         let (model, _agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&["--scrub-every", "0"])?);
         let server = Server::start(host.run(&model, CAREFREE))?;
-        let link = PathBuf::from_iter(&server.dir);
-        let _root = Background::start(host.program(None, "sh").args(["-c", harm]).arg(link))?;
+        let _root = Background::start(host.program(None, "sh").args(["-c", harm]).arg(&server.dir))?;
         server.ends_for("spoilt while in use")?;
     }
     Ok(())
@@ -359,8 +358,7 @@ fn a_rust_reader_is_ended_unless_it_checks_for_itself() -> Result<()> {
 
 #[test]
 fn a_reader_whose_path_is_replaced_fails_with_an_agent_or_without() -> Result<()> {
-    for (link, has_agent) in [("${0%/.}", true), ("${0%/.}", false), ("${0%/*/.}/$(readlink ${0%/.})", false)]
-    {
+    for (link, has_agent) in [("$0", true), ("$0", false), ("$(dirname $0)/$(readlink $0)", false)] {
         let host = Host::new()?;
         let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
         let script = format!("echo; read _; L={link}; rm $L; mkdir $L");
@@ -391,10 +389,7 @@ fn a_job_that_has_only_touched_a_file_succeeds_with_no_agent() -> Result<()> {
 fn a_reader_whose_path_is_pointed_elsewhere_fails() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let script = format!(
-        "cp -a {{}}/ {0} && chmod u+w {0} && ln -sfT {0} ${{CHAINLOAD_MODEL_DIR%/.}}",
-        host.path("copy").display()
-    );
+    let script = format!("cp -a {{}}/ {0} && chmod u+w {0} && ln -sfT {0} {{}}", host.path("copy").display());
     let code = host.command(&["run", &model, "--", "sh", "-c", &script]).output()?.status.code();
     assert_eq!(code, Some(65));
     Ok(())
@@ -428,7 +423,7 @@ fn a_daemon_and_a_rust_reader_notice_that_too() -> Result<()> {
         let mut lines = run.lines();
         assert_eq!(run.exit_code()?, 0);
         drop(agent);
-        as_root(&host, harm, lines.next().unwrap().trim_end_matches("/.").as_ref())?;
+        as_root(&host, harm, Path::new(&lines.next().unwrap()))?;
         assert_eq!(Vec::from_iter(lines), ["ended"], "{harm}");
         assert_eq!(reader.exit_code()?, 65, "{harm}");
     }
