@@ -7,6 +7,7 @@ mod pins;
 mod plan;
 mod standing;
 mod start;
+mod turns;
 
 use std::{
     collections::HashMap,
@@ -27,7 +28,7 @@ use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, Semaphore, oneshot, watch},
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -36,6 +37,7 @@ use tracing::{info, warn};
 use self::{
     plan::{Caps, Step, plan},
     standing::{Standing, State},
+    turns::Turns,
 };
 use crate::{
     loads::{Load, Loader},
@@ -72,7 +74,10 @@ pub struct Rollouts {
     disputed: Mutex<Option<ModelRef>>,
     /// Something that the plan rests on has been learnt.
     news: Notify,
+    /// Dropped once the next plan is made. A plan looks at every rollout, so those that begin together share one.
+    awaiting_a_plan: Mutex<Vec<oneshot::Sender<()>>>,
     searches: Arc<Semaphore>,
+    turns: Turns,
     /// Only from a record that no stranger can write.
     may_pin: bool,
     /// Those of ours that are to be pinned. `None` until the record is known.
@@ -112,7 +117,9 @@ impl Rollouts {
             tag_trouble,
             disputed,
             news: Notify::new(),
+            awaiting_a_plan: Mutex::default(),
             searches,
+            turns: Turns::default(),
             may_pin,
             to_pin: watch::Sender::new(None),
         }
@@ -174,6 +181,7 @@ impl Rollouts {
                 let ours = self.ours.lock().clone();
                 self.plan_pins(&ours);
             }
+            let _awaiting = std::mem::take(&mut *self.awaiting_a_plan.lock());
             let mut earlier = std::mem::take(&mut tasks);
             for ours in self.replan() {
                 let begin = || AbortOnDropHandle::new(tokio::spawn(self.clone().stage(ours.clone())));
@@ -386,12 +394,16 @@ impl Rollouts {
             return Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause));
         }
         // The cache finds a load's rank by its part.
-        self.replan();
+        let (waiter, planned) = oneshot::channel();
+        self.awaiting_a_plan.lock().push(waiter);
         self.news.notify_one();
+        _ = planned.await;
         while self.may_displace_a_newer_part(&ours.rollout) {
             sleep(BETWEEN_PLANS).await;
         }
-        load.ahead_of_readers(ours.placement()).await?;
+        let is_whole = self.cache.holds(model.digest, load.part(), ours.placement());
+        let staging = load.ahead_of_readers(ours.placement());
+        if is_whole { staging.await } else { self.turns.run(staging).await }?;
         // An `evict` from before must be over, or never begin, once we say that it is staged.
         self.order.turn(Subject::Copy(model.digest), Wish::Keep, Instant::now()).await;
         Ok(())
