@@ -110,6 +110,10 @@ impl Obeyed {
         me: &Node,
         held: &BTreeMap<Digest, Held>,
     ) -> Duties {
+        // Another fleet's numbers say nothing of this one's rollouts.
+        if self.reviewed.is_some_and(|it| it.0 != fleet) {
+            self.versions.values_mut().for_each(|it| it.evicted_here = 0);
+        }
         let reviewed = self.reviewed.filter(|it| it.0 == fleet).map(|it| it.1);
         let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
         self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));

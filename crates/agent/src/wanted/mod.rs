@@ -110,8 +110,7 @@ pub fn declare(
     let earlier = Vec::from_iter(edit.wishes.keys().filter(|it| it.starts_with("tag/")).cloned());
     earlier.into_iter().for_each(|key| edit.end(key));
     for (name, seen) in tags {
-        let fleets =
-            Resolved::of(name, &edit.wishes).filter(|it| it.model == seen.now.model && !seen.is_news(it));
+        let fleets = Resolved::of(name, &edit.wishes).filter(|it| seen.may_lag_behind(it));
         tags::put(edit, name, fleets.as_ref().unwrap_or(&seen.now), edit.number);
     }
     let rollouts = Vec::from_iter(rollouts.iter().map(|it| Rollout { number: edit.number, ..it.clone() }));

@@ -57,6 +57,11 @@ impl Sighting {
         self.may_follow(fleets) || self.has_agreed(fleets)
     }
 
+    /// It names the fleet's version, but has not been seen at the fleet's move. One that has, and is back, was restored.
+    pub fn may_lag_behind(&self, fleets: &Resolved) -> bool {
+        self.now.model == fleets.model && !self.is_news(fleets) && !self.has_agreed(fleets)
+    }
+
     pub fn is_news(&self, fleets: &Resolved) -> bool {
         let has_it = self.now.model == fleets.model || self.has.as_ref() == Some(&fleets.model);
         self.has_agreed(fleets) && self.now != *fleets && self.now.in_store >= fleets.in_store

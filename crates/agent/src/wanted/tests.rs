@@ -336,6 +336,24 @@ fn declared(now: Resolved) -> Record {
     record
 }
 
+#[test]
+fn an_apply_after_a_restore_lets_the_next_move_count_though_the_version_is_the_same() {
+    let [before, now] = [6, 2].map(|in_store| Resolved { in_store, model: model(1) });
+    let mut record = declared(before.clone());
+    assert!(apply(&mut record, Sighting { now, before: Some(before), has: None }));
+    assert_eq!(look(&mut record, &mut None, (3, 2), false), model(2));
+}
+
+#[test]
+fn a_local_eviction_ends_no_rollout_of_the_nodes_next_fleet() {
+    let (mut record, Machine { me, mut obeyed, .. }) = (Record::default(), Machine::new("me"));
+    record.edit(|it| _ = declare(it, &[rollout(1, 0)], &BTreeMap::new()));
+    let is_ended =
+        |it: &mut Obeyed, fleet| it.review(fleet, &record.wanted(), &me, &BTreeMap::new()).rollouts[0].1;
+    obeyed.handle_local_eviction(model(1).digest, record.number);
+    assert_eq!([1, 1, 2].map(|fleet| is_ended(&mut obeyed, fleet)), [true, true, false]);
+}
+
 proptest! {
     #[test]
     fn a_declared_tag_is_followed_wherever_it_goes_but_to_an_earlier_move(moves in vec((0..3u64, 0..3u8), 1..10)) {
