@@ -133,9 +133,12 @@ impl List {
     /// This one was begun while the true one was away. Its pins are given to that again, but nothing that would take one away.
     pub fn give_way_to(&mut self, true_one: Self) {
         let meanwhile = std::mem::replace(self, true_one);
-        let pins = meanwhile.pins().map(|(digest, name)| (digest, name.clone()));
-        for (digest, name) in Vec::from_iter(pins) {
-            self.command(digest, Some(name), meanwhile.clock);
+        let declared = Vec::from_iter(meanwhile.declared_pins());
+        for (digest, name) in meanwhile.pins() {
+            match declared.contains(&digest) {
+                true => self.pin_as_declared(digest, name.clone(), meanwhile.clock),
+                false => self.command(digest, Some(name.clone()), meanwhile.clock),
+            }
         }
         self.clock = self.clock.max(meanwhile.clock);
     }
@@ -299,4 +302,15 @@ fn start_of_last(most: usize, times: impl Iterator<Item = Time>) -> Time {
     let mut times = Vec::from_iter(times);
     times.sort();
     times.iter().rev().nth(most).map_or(0, |at| at + 1)
+}
+
+#[test]
+fn a_list_that_gives_way_leaves_declared_pins_declared_and_an_operators_as_they_are() {
+    let [old, new, operators] = [1, 2, 3].map(|it| Digest([it; 32]));
+    let (mut true_one, mut list) = (List::default(), List::default());
+    true_one.pin_as_declared(old, "m".into(), 1);
+    true_one.command(operators, Some("m".into()), 2);
+    [old, new, operators].into_iter().for_each(|it| list.pin_as_declared(it, "m".into(), 10));
+    list.give_way_to(true_one);
+    assert_eq!((Vec::from_iter(list.declared_pins()), list.pins().count()), (vec![old, new], 3));
 }
