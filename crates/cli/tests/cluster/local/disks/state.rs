@@ -23,6 +23,13 @@ impl Host {
         self.must(&["apply", "models.toml", "--timeout=100"]).map(drop)
     }
 
+    /// Puts the state folder that is `away` in the place of the one that this agent has.
+    fn mount_state(&self, pid: u32) -> Result<()> {
+        self.shell(&format!(
+            "kill -STOP {pid} && mv home/state beneath && mv away home/state && kill -CONT {pid}"
+        ))
+    }
+
     fn await_pin(&self, model: &str) -> Result<()> {
         wait_until("it is staged and pinned", || self.listed(model).is_some_and(|it| it.pinned && it.ready))
     }
@@ -161,13 +168,50 @@ fn a_state_folder_that_is_mounted_late_keeps_its_pins_and_gains_those_from_meanw
     let agent = host.agent(&[STATE])?;
     host.must(&["evict", &other, "--fleet"])?;
     host.load(&late).and_then(|_| host.must(&["pin", &late]))?;
-    let pid = agent.0.id();
-    host.shell(&format!(
-        "kill -STOP {pid} && mv home/state beneath && mv away home/state && kill -CONT {pid}"
-    ))?;
+    host.mount_state(agent.0.id())?;
     wait_until("it is back", || is_pinned(&host, &early) && host.must(&["pin", &late]).is_ok())?;
     let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
     assert!(is_pinned(&host, &early) && is_pinned(&host, &late));
+    Ok(())
+}
+
+#[test]
+fn an_unpin_from_before_a_late_mount_stands() -> Result<()> {
+    let host = Host::new()?;
+    let ([kept, freed], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
+    for model in [&kept, &freed] {
+        host.load(model).and_then(|_| host.must(&["pin", model]))?;
+    }
+    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    let agent = host.agent(&[STATE])?;
+    host.load(&freed).and_then(|_| host.must(&["unpin", &freed]))?;
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back", || is_pinned(&host, &kept))?;
+    chainload_abilities::known_bug("F214", "pinned again", || {
+        assert!(!is_pinned(&host, &freed), "pinned again")
+    });
+    Ok(())
+}
+
+#[test]
+fn a_second_late_mount_brings_back_no_pin_from_the_first() -> Result<()> {
+    let host = Host::new()?;
+    let ([kept, freed], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
+    host.load(&kept).and_then(|_| host.must(&["pin", &kept]))?;
+    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    let agent = host.agent(&[STATE])?;
+    host.load(&freed).and_then(|_| host.must(&["pin", &freed]))?;
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back", || is_pinned(&host, &kept) && host.must(&["unpin", &freed]).is_ok())?;
+    host.power_off(agent).and_then(|()| host.shell("mv home/state away && mv beneath home/state"))?;
+    let agent = host.agent(&[STATE])?;
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back again", || is_pinned(&host, &kept))?;
+    chainload_abilities::known_bug("F215", "pinned again", || {
+        assert!(!is_pinned(&host, &freed), "pinned again")
+    });
     Ok(())
 }
 
