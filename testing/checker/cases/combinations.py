@@ -5,7 +5,6 @@ end after each one: in a long storm, the next eviction or restart would free a r
 """
 
 import contextlib
-import errno
 import os
 import pathlib
 import random
@@ -15,7 +14,7 @@ import time
 
 from cases.contracts import expect, restart
 from rig import tampering
-from rig.faults import despite_immutability
+from rig.faults import despite_immutability, unless_withdrawn
 from rig.load import NOBODY, Load, finish
 from rig.models import KIB, MIB, is_filling
 from rig.record import wait_until
@@ -166,16 +165,6 @@ class Episode:
             despite_immutability(tampering.write, rng.choice(files_in_memory(node, version)), self.bystander, rng)
             expect(node, f"the scrub on {node.name} finds a changed byte", True, wait_until(is_found, PATIENCE_SECONDS))
         finish([Load(node, version.ref)], "after the scrub", PATIENCE_SECONDS)
-
-
-@contextlib.contextmanager
-def unless_withdrawn():
-    """A file that was listed a moment ago may have been evicted, or taken away to be mended."""
-    try:
-        yield
-    except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.ELOOP):
-            raise
 
 
 def files_in_memory(node, version):

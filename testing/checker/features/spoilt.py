@@ -4,7 +4,6 @@ import functools
 import random
 import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 
 from features.bustle import GentleBustle, any_node
 from judge import History
@@ -53,7 +52,7 @@ def spoil(node: Node, is_let_go: bool, way: Callable[..., None], names: list[str
     changed = dict.fromkeys(paths[name] for name in names)
     hit = [flags for flags in READERS if READERS[flags] and (way is tampering.write or paths[flags] in changed)]
     for path in changed:
-        with suppress(FileNotFoundError):  # The agent has seen the first change, and taken the file away.
+        with faults.unless_withdrawn():  # The agent has seen the first change, and taken the file away.
             faults.despite_immutability(way, path, None, rng)
     facts = {"since": node.record.now(), "node": node.name, "ref": ref, "way": way.__name__, "is_let_go": is_let_go}
     if not is_let_go:

@@ -3,6 +3,7 @@
 A fault that entitles loads to fail records an `excuse`. No other does.
 """
 
+import errno
 import os
 import resource
 import shutil
@@ -63,11 +64,21 @@ def corrupt(cluster, node, rng, versions):
     node.kill_readers()
     for path in node.files("accel") + node.files("ram"):
         if holds_weights(path):
-            with suppress(FileNotFoundError):
+            with unless_withdrawn():
                 despite_immutability(flip_bytes, path, rng)
     yield
     node.power_off()
     node.power_on()
+
+
+@contextmanager
+def unless_withdrawn():
+    """A file that was listed a moment ago may have been evicted, or taken away to be mended."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ELOOP):
+            raise
 
 
 def despite_immutability(change: Callable[..., None], path: str, *arguments: object) -> None:
