@@ -9,4 +9,4 @@ Status: open
 
 **Attempts.** None was built. A fix needs that count in the members' reports, and a rule that still lets a rollout end on a fleet that is never idle.
 
-**Test.** `python/tests/sources/test_rollout_share.py` is expected to fail with twelve targets. While three servers waited for their 72 chunks, the rollout read 169 to 214 in nine runs. With one target it read 26 to 33.
+**Test.** `python/tests/sources/test_rollout_share.py` is expected to fail with twelve targets, in one of four rounds at least. While three servers waited for their 72 chunks, the rollout read 169 to 214 in nine runs. With one target it read 26 to 33.

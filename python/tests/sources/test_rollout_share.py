@@ -6,16 +6,14 @@ import time
 from contextlib import ExitStack, nullcontext
 
 import pytest
-from conftest import Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, known_bug, wait_until
 from server import Exchange, Server, served
 
-CHUNK, SERVERS = 256 << 10, 3
+CHUNK, SERVERS, ROUNDS = 256 << 10, 3, 4
 
 
 @pytest.mark.parametrize("targets", [1, 12])
 def test_waiting_servers_get_most_of_the_reads_beside_a_rollout(cluster: Cluster, targets: int) -> None:
-    wanted = cluster.publish("wanted", {"w": os.urandom(72 * CHUNK)})
-    staged = cluster.publish("staged", {"w": os.urandom(240 * CHUNK)})
     reads = list[str]()
 
     def slow_store() -> Server:
@@ -39,11 +37,20 @@ def test_waiting_servers_get_most_of_the_reads_beside_a_rollout(cluster: Cluster
         wait_until(
             lambda: all(it.command("status").stdout.startswith(f"{len(agents)} nodes") for it in agents)
         )
-        agents[0].command("prefetch", staged, "--domains=staging", "--detach", check=True)
-        wait_until(lambda: len(reads) >= 8)
-        loads = [it.spawn("run", wanted, "--", "true") for it in agents[:SERVERS]]
-        assert [it.wait() for it in loads] == [0] * SERVERS
-    places = [at for at, path in enumerate(reads) if path == "/wanted/w"]
-    ours, theirs = len(places), reads[places[0] : places[-1]].count("/staged/w")
-    with known_bug("P26", "the rollout read") if targets > 1 else nullcontext():
-        assert theirs < ours, f"the rollout read {theirs} chunks while the servers waited for {ours}"
+        # On a busy machine a rollout may be slow for other reasons, so one fair round proves little.
+        with known_bug("P26", "the rollout read") if targets > 1 else nullcontext():
+            for number in range(ROUNDS if targets > 1 else 1):
+                ours, theirs = race(cluster, agents, reads, number)
+                assert theirs < ours, f"the rollout read {theirs} chunks while the servers waited for {ours}"
+
+
+def race(cluster: Cluster, agents: list[Agent], reads: list[str], number: int) -> tuple[int, int]:
+    """How many chunks were read for the servers, and how many for rollouts meanwhile."""
+    wanted = cluster.publish(f"wanted{number}", {"w": os.urandom(72 * CHUNK)})
+    staged = cluster.publish(f"staged{number}", {"w": os.urandom(240 * CHUNK)})
+    agents[0].command("prefetch", staged, "--domains=staging", "--detach", check=True)
+    wait_until(lambda: reads.count(f"/staged{number}/w") >= 8)
+    loads = [it.spawn("run", wanted, "--", "true") for it in agents[:SERVERS]]
+    assert [it.wait() for it in loads] == [0] * SERVERS
+    places = [at for at, path in enumerate(reads) if path == f"/wanted{number}/w"]
+    return len(places), sum(path.startswith("/staged") for path in reads[places[0] : places[-1]])
