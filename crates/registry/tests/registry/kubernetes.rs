@@ -9,7 +9,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{api_server::ApiServer, *};
 
-#[tokio::test]
+/// Their joining costs seconds of processor time, which a single thread of a busy machine may not get in a minute.
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 async fn two_hundred_agents_in_one_domain_make_under_twenty_requests_a_second_and_none_expires() {
     let server = ApiServer::start().await;
     let (backend, began) = (server.fleet("fleet"), Instant::now());
