@@ -50,6 +50,32 @@ def test_a_denied_load_waits_for_its_lender_to_come_back(
         assert load.wait(90) == 0
 
 
+def test_a_denied_load_waits_for_a_lender_whose_store_has_become_slow(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"w.bin": os.urandom(10 << 20)})
+    turn, paused, passed = threading.Lock(), threading.Event(), []
+
+    def answer(exchange: Exchange) -> object:
+        if exchange.path == "/m/w.bin":
+            with turn:
+                paused.wait(0.1 if len(passed) < 20 else 60)
+                passed.append(exchange)
+        elif paused.is_set() and "/versions/" in exchange.path:
+            time.sleep(4)
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
+        lender, denied = cluster.add_agent(store=store.url), cluster.add_agent(store=denying.url)
+        wait_until(lambda: denied.command("status").stdout.startswith("2 nodes"))
+        load = denied.spawn("run", ref, "--", "true")
+        wait_until(lambda: len(passed) == 20)
+        # So that the load's first question, which may be its last, meets the slow store.
+        lender.process.send_signal(signal.SIGSTOP)
+        paused.set()
+        time.sleep(10)
+        lender.process.send_signal(signal.SIGCONT)
+        assert load.wait(90) == 0
+
+
 def test_a_part_does_not_fail_for_the_lost_file_of_another_on_its_node(cluster: Cluster) -> None:
     def lacking(*names: str) -> Server:
         return Server(lambda it: (404, {}, b"") if it.path.endswith(names) else served(it, cluster.store))

@@ -70,12 +70,12 @@ impl Lender {
 
     /// Runs a connection's errands, until it fails or ends.
     pub async fn serve(&self, connection: &mut Connection, host: &impl Host) -> io::Result<()> {
-        let (mut last, mut pacer) = (None, Pacer::default());
+        let (mut last, mut is_inquiry, mut pacer) = (None, false, Pacer::default());
         let payer = self.tcp.serving.payer(connection)?;
         loop {
             payer.rest().await;
             // Boxed, or every connection's task would have room for it, several times over.
-            let errand = Box::pin(lend(connection, &mut last, &mut pacer, self, host));
+            let errand = Box::pin(lend(connection, &mut last, &mut is_inquiry, &mut pacer, self, host));
             payer.pay_for(unless_abandoned(errand)).await?;
         }
     }
@@ -124,6 +124,7 @@ async fn locate(
 async fn lend(
     connection: &mut Connection,
     last: &mut Option<Known>,
+    is_inquiry: &mut bool,
     pacer: &mut Pacer,
     lender: &Lender,
     host: &impl Host,
@@ -132,6 +133,7 @@ async fn lend(
     let Errand { model, id, takes_coding, is_background, is_patient, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
     if let Some(number) = id.checked_sub(INQUIRY) {
+        *is_inquiry = true;
         let refuses = host.refuses(&model, number.checked_sub(1));
         return frame::write(connection, if refuses { &Reply::Failed } else { &Reply::Read }).await;
     }
@@ -164,11 +166,10 @@ async fn lend(
         if let Some(known) = last.take().filter(|known| known.model == model) {
             return Ok(known);
         }
-        let record = lender
-            .precheck
-            .run(locate(model.clone(), id, storage.clone(), host.clone()))
-            .await
-            .ok_or(Reply::Failed)??;
+        // A no to an inquiry may fail a load, so lateness is no reason for one.
+        let least = if *is_inquiry { Node::INQUIRY } else { PATIENCE };
+        let check = locate(model.clone(), id, storage.clone(), host.clone());
+        let record = lender.precheck.run(least, check).await.ok_or(Reply::Failed)??;
         storage.retired.handle_record(&model, &record);
         storage.retired.pass_on(model.digest, by, &storage.caller).await;
         // On a slow link it takes long to come. A borrower with another way to the chunk should take that meanwhile.
