@@ -11,4 +11,6 @@ Status: fixed
 
 **Test.** `test_a_change_that_is_under_way_ends_with_the_engine`, whose eight cases with `timeout` and `setsid` fail without the fix.
 
+At first the helper reaped no orphan, so a command that waited for its own daemon hung (`test_a_change_may_wait_for_its_own_orphan`).
+
 **Cost.** One more start of our program for each change. Without `/proc`, only the group is killed. What a command leaves running once it has ended is left alone, as before.

@@ -14,3 +14,5 @@ Patience beyond 12 s lapses 384 s after the last slow call (`crates/watchdog/src
 
 **Cost.** A mount that is always slow has two rounds of calls given up, not one, before it is waited for, and again after each long idle spell.
 Two hangs less than 24 s apart look like such a mount, so a third within 384 s is waited for longer.
+With opens of 8, 15, 25 and 40 s, a lone node loads 2 MB in 35, 76, 127 and about 200 s, where 0.4.0 took 26, 47, 75 and 120 s.
+That was accepted: it delays the first load from a very slow mount, whereas the bug stalled a rack of healthy nodes.

@@ -24,8 +24,10 @@ But it harmed fleets in which one node has an empty store and the others are sou
 
 So it was dropped.
 
-**Fix.** The agent repeats the failed step, above the relay, for as long as the directory has no `.chainload/` (`crates/agent/src/loads/unmounted.rs`). The load says so at once.
+**Fix.** The agent repeats the search for the manifest and the check of the name, above the relay, for as long as the directory has no `.chainload/` (`crates/agent/src/loads/unmounted.rs`). The load says so at once.
 It looks for the mount twice a second, and asks its peers again every 10 s. A tag and a short digest wait as in an outage.
+A failed try is also repeated if the store had not been seen before it, since the mount may have come meanwhile (`test_a_mount_may_come_during_the_first_try`).
+A load that is past those steps [still fails](D250-unmounted-store-fails-a-known-version.md).
 
 **Test.** `test_so_is_one_that_has_not_been_mounted_since_the_agent_started`, with and without a stray file, which fails without the fix.
 

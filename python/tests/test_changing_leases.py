@@ -142,6 +142,22 @@ def test_a_tag_that_moves_during_every_load_is_followed(cluster: Cluster) -> Non
     wait_until(lambda: follower.calls()[-1] == ref)
 
 
+def test_a_rollback_to_a_cached_version_waits_for_no_load(cluster: Cluster) -> None:
+    follower = Follower(cluster, max_storage_rate="1MB")
+    follower.move_to(second := follower.publish())
+    for _ in range(2):
+        follower.tag(slow := cluster.publish("m", {"weights": os.urandom(10 * BYTES)}))
+        wait_until(lambda ref=slow: ref in follower.agent.command("status", "--json").stdout)
+    follower.move_to(follower.first)
+    assert follower.calls() == [second, follower.first]
+
+
+def test_a_change_may_wait_for_its_own_orphan(cluster: Cluster) -> None:
+    wait = "pid=$(sleep .5 >/dev/null & echo $!) && while kill -0 $pid; do sleep .1; done"
+    follower = Follower(cluster, then=wait)
+    follower.move_to(follower.publish())
+
+
 @pytest.mark.parametrize("change", ["sleep 60 | cat", "timeout 60 sleep 60", "(setsid sleep 60 &); sleep 60"])
 @pytest.mark.parametrize("end", [0, 1, -signal.SIGTERM, -signal.SIGKILL])
 def test_a_change_that_is_under_way_ends_with_the_engine(cluster: Cluster, end: int, change: str) -> None:

@@ -9,4 +9,9 @@ impl Store {
     pub async fn may_be_unmounted(&self) -> bool {
         matches!(&*self.backend, Backend::Directory(directory) if !directory.shows(OWN_FOLDER).await)
     }
+
+    /// The same as far as is known, with no call to storage.
+    pub fn is_unseen(&self) -> bool {
+        matches!(&*self.backend, Backend::Directory(directory) if !directory.has_been_seen())
+    }
 }

@@ -155,6 +155,25 @@ def test_a_prefetch_that_yields_while_its_difference_comes_does_not_rest(trainin
     agent.command("prefetch", second, "--timeout=100", check=True)
 
 
+def test_one_that_a_job_keeps_evicting_rests_though_it_has_its_difference(training, cluster, capfd):
+    first, may_come = training.publish(), threading.Event()
+    # No delta has this, so the prefetch cannot end.
+    training.tensors["new"] = np.tile(training.draw(), 2)
+    second = training.publish()
+    job, said = cluster.publish("a", {"w": os.urandom(4_000_000)}), ""
+    agent = training.agent(first, ram_size="6MB", disk_dir=cluster.dir / "disk", disk_size="50MB")
+    load(agent, job)
+    training.intercept = lambda it: "/step1/" in it.path and not may_come.wait()
+    agent.command("prefetch", second, "--detach", check=True)
+    for _ in range(20):
+        time.sleep(1)
+        load(agent, job)
+        if "a prefetch rests" in (said := said + capfd.readouterr().err):
+            break
+    may_come.set()
+    assert "a prefetch rests" in said
+
+
 def test_spent_differences_make_way_for_the_next(training):
     training.expect_a_difference()
     first, *later = (training.publish() for _ in range(5))

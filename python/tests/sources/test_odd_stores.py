@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import product
@@ -415,6 +416,47 @@ def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster, st
     move_all(cluster.dir / "away", cluster.store)
     agent.process.send_signal(signal.SIGCONT)
     assert (load.wait(), mistyped.wait()) == (0, 66)
+
+
+def test_a_mount_may_come_during_the_first_try(cluster):
+    ref, point = cluster.publish("m", {"w": b"weights"}), cluster.dir / "point"
+    (bare := cluster.dir / "bare").mkdir()
+    for _ in range(2):
+        cluster.add_agent(store=bare)
+    point.mkdir()
+    agent = cluster.add_agent(store=point)
+    time.sleep(3)  # Asking its peers is what makes the try last.
+    load = agent.spawn("run", ref, "--timeout=100", "--", "true")
+    time.sleep(0.8)
+    agent.process.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.process.pid, os.WUNTRACED)
+    move_all(cluster.store, point)
+    agent.process.send_signal(signal.SIGCONT)
+    assert load.wait() == 0
+
+
+def test_a_bad_source_fails_a_node_that_has_no_store(cluster):
+    ref = cluster.publish("m", {"w": b"weights"})
+    (empty := cluster.dir / "empty").mkdir()
+    cluster.add_agent()
+    agent, sound = cluster.add_agent(store=empty), cluster.publish("sound", {"v": b"sound"})
+    agent.command("run", sound, "--timeout=100", "--", "true", check=True)
+    next(cluster.store.rglob("w")).write_bytes(b"changed")
+    assert agent.command("run", ref, "--timeout=100", "--", "true").returncode == 1
+
+
+def test_the_rest_of_a_version_waits_for_a_store_that_has_not_been_mounted(cluster):
+    ref, agent = (
+        cluster.publish("m", {"a": os.urandom(9 << 20), "b": os.urandom(9 << 20)}),
+        cluster.add_agent(),
+    )
+    agent.command("run", ref, "--only=a", "--", "true", check=True)
+    agent.kill()
+    move_all(cluster.store, cluster.dir / "away")
+    agent.start()
+    code = agent.command("run", ref, "--timeout=60", "--", "true").returncode
+    with known_bug("D250", "it fails with 1."):
+        assert code == 124, f"it fails with {code}."
 
 
 @pytest.mark.parametrize("case", ["prefetch", "prefetch a cached version", "pin a tag"])

@@ -151,7 +151,7 @@ impl Load {
             let evictions = self.loader.cache.evictions();
             let fill = self.admit(manifest.clone(), placement, false).await?;
             let has_evicted = self.loader.cache.evictions() > evictions;
-            let has_begun_again = has_yielded && !self.loader.has_work_for(&fill);
+            let has_begun_again = has_yielded && fill.held_bytes() == 0;
             tokio::select! {
                 // A reader may have come during admission, and fetches cannot be called back.
                 biased;
@@ -166,7 +166,7 @@ impl Load {
                 }
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
-            let has_bytes = self.loader.has_work_for(&fill);
+            let has_bytes = fill.held_bytes() > 0;
             // Its first chunks ever are headway, and no repeat. With none, only its evictions can have been in vain.
             let is_in_vain = has_begun_again && (had_bytes || !has_bytes && has_evicted);
             (has_yielded, had_bytes) = (true, had_bytes || has_bytes);
@@ -320,13 +320,6 @@ impl Load {
     }
 
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
-        let waits_for =
-            |waiting_for| self.enter(Step::Queued { total_bytes: fill.total_bytes(), waiting_for });
-        once_mounted(&self.loader.store, self.asked, waits_for, |asked| self.try_to_complete(fill, asked))
-            .await
-    }
-
-    async fn try_to_complete(&self, fill: &Arc<Fill>, asked: Instant) -> Result<(), Refusal> {
         let mut retries = Retries::default();
         // More than one transfer only after a setback, or if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
         loop {
@@ -338,9 +331,11 @@ impl Load {
             let moved = tokio::select! {
                 biased;
                 never = self.measure_speed() => match never {},
-                moved = self.loader.fill(&self.model, asked, fill.clone()) => moved,
+                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved,
             };
-            moved.or_else(|setback| retries.allow(setback))?;
+            self.loader
+                .unless_unmounted(&self.model, moved.or_else(|setback| retries.allow(setback)))
+                .await?;
         }
     }
 

@@ -78,8 +78,15 @@ impl Loader {
         if let Some(manifest) = self.cache.manifest(model.digest) {
             return Ok(manifest);
         }
-        let outcome = self.manifest(model, asked).await;
-        // A mount point with nothing on it lacks every record, which says nothing of the version.
+        self.unless_unmounted(model, self.manifest(model, asked).await).await
+    }
+
+    /// A mount point with nothing on it lacks every record and file, which says nothing of the version.
+    pub(super) async fn unless_unmounted<T>(
+        &self,
+        model: &ModelRef,
+        outcome: Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         if let Err(Refusal { kind: RefusalKind::UnknownVersion | RefusalKind::BadSource, .. }) = outcome
             && let Err(trouble) = self.store.check_is_mounted().await
         {

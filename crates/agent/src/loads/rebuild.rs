@@ -94,11 +94,6 @@ impl Loader {
         Some(steps)
     }
 
-    /// Whether the node has any chunk of it, or of a delta, which may be its own.
-    pub(super) fn has_work_for(&self, fill: &Fill) -> bool {
-        fill.held_bytes() > 0 || self.cache.differences().into_iter().any(|it| self.held_bytes(it) > 0)
-    }
-
     fn held_bytes(&self, version: Digest) -> u64 {
         self.cache.manifest(version).map_or(0, |manifest| manifest.bytes_of(&self.cache.held(version)))
     }

@@ -19,7 +19,7 @@ pub(super) async fn once_mounted<T, F: Future<Output = Result<T, Refusal>>>(
     waits_for: impl Fn(String),
     attempt: impl Fn(Instant) -> F,
 ) -> Result<T, Refusal> {
-    let mut was_away = false;
+    let mut was_away = store.is_unseen();
     loop {
         let outcome = attempt(asked).await;
         let is_absent =

@@ -10,7 +10,7 @@ use crate::{
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::closing,
-    ledger::{backend::StoredReplica, entry::Purpose},
+    ledger::{backend::StoredReplica, entry::Purpose, need::Asker},
     load::{backup::Backups, real_room::make_real_room, restore::Copier},
     recovery::gates::call_the_service,
     shared::SharedLedger,
@@ -46,7 +46,7 @@ impl Admitter {
         mut on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
         let (placement, mut probed) = (requests[0].placement, Instant::now());
-        let (is_prefetch, no_wait) = (requests[0].priority == Priority::Prefetch, requests[0].no_wait);
+        let is_prefetch = requests[0].priority == Priority::Prefetch;
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         queued
@@ -118,16 +118,9 @@ impl Admitter {
         };
         let asker = queued.1.demand.asker(&self.ledger.lock());
         drop(queued);
-        let fill = |Admitted { claim, preempted }| Fill::new(self.copier.clone(), claim, preempted);
-        let (admitted, mut fills) = (Vec::from_iter(admitted.into_iter().map(fill)), Vec::new());
-        let tell = |reason| {
-            if told.as_ref() != Some(&reason) {
-                on_wait(told.insert(reason));
-            }
-        };
-        make_real_room(&admitted, asker, no_wait, tell).await?;
-        for fill in admitted {
-            fills.push(self.create(fill).await?);
+        let mut fills = Vec::new();
+        for Admitted { claim, preempted } in admitted {
+            fills.push(self.create(Fill::new(self.copier.clone(), claim, preempted), asker).await?);
         }
         Ok(fills)
     }
@@ -159,12 +152,13 @@ impl Admitter {
         (poll * waiting * 4).clamp(POLL_INTERVAL, MAX_PAUSE)
     }
 
-    async fn create(&self, fill: Fill) -> Result<Arc<Fill>, AdmitError> {
+    async fn create(&self, fill: Fill, asker: Asker<'_>) -> Result<Arc<Fill>, AdmitError> {
         let replica = fill.replica().clone();
         if replica.is_on_disk() {
             let (disk, part) = (self.copier.disk.clone(), fill.asked().clone());
             apart(move || disk.create(replica, part)).await??;
         } else {
+            make_real_room(&fill, asker).await;
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             let mut late_room = LateRoom::of(&fill);
             while let Err(error) = replica.create_with(&fill.folder) {

@@ -1,104 +1,48 @@
 //! Keeps the memory tiers within the room that their file systems really have, by the disk's [rule](crate::disk):
-//! a load that would pass it evicts idle copies if that is enough. Otherwise it queues behind the loads that have
-//! found room. With none of those left it goes on, since the sums are only estimates, and fails when it runs out.
+//! a load that would pass it evicts idle copies if that is enough, and otherwise fails when it runs out.
 
-use std::{os::unix::fs::MetadataExt, sync::atomic::Ordering::Relaxed};
+use std::os::unix::fs::MetadataExt;
 
 use crate::{
-    AdmitError, Fill, Obstacle, Placement, Tier, WaitingFor,
+    Fill, Placement, Tier,
     admission::ticket::POLL_INTERVAL,
-    ledger::{backend::StoredReplica, entry::Purpose, need::Asker},
-    shared::{Entry, Ledger},
+    ledger::{backend::StoredReplica, need::Asker},
+    shared::Ledger,
     space::Space,
 };
 
-/// Due once loads have been admitted together, and before any of them writes.
-pub(super) async fn make_real_room(
-    fills: &[Fill],
-    asker: Asker<'_>,
-    no_wait: bool,
-    mut on_wait: impl FnMut(WaitingFor),
-) -> Result<(), AdmitError> {
-    let mut has_evicted = false;
-    loop {
-        let fills = Vec::from_iter(fills.iter().filter(|it| !it.is_for_disk() && !it.is_complete()));
-        let Some(first) = fills.first() else { return Ok(()) };
-        let reason = look(&mut first.copier.ledger.lock(), &fills, asker, &mut has_evicted);
-        let pause = match reason {
-            None => return Ok(()),
-            Some(WaitingFor::Eviction) => POLL_INTERVAL,
-            Some(reason) if no_wait => return Err(AdmitError::WouldWait(reason)),
-            Some(reason) => {
-                on_wait(reason);
-                10 * POLL_INTERVAL
-            }
-        };
-        // A prefetch comes alone. Its caller then drops it, before it has written.
-        if tokio::time::timeout(pause, first.preempted()).await.is_ok() {
-            return Ok(());
-        }
+/// Due once a load has been admitted, and before it writes.
+pub(super) async fn make_real_room(fill: &Fill, asker: Asker<'_>) {
+    let ledger = &fill.copier.ledger;
+    if fill.is_complete() || !evict_for(&mut ledger.lock(), fill, asker) {
+        return;
     }
-}
-
-/// Evicts what will help, and says what there is still to wait for.
-fn look(ledger: &mut Ledger, fills: &[&Fill], asker: Asker, has_evicted: &mut bool) -> Option<WaitingFor> {
-    if *has_evicted {
+    let is_freeing = |ledger: &mut Ledger| {
         ledger.refresh();
-    }
-    let is_own = |it: &Entry| fills.iter().any(|fill| fill.replica().id == it.replica.id);
-    // A prefetch yields to a reader, so it is never ahead of one.
-    let is_ahead = |it: &Entry| {
-        it.replica.has_real_room.load(Relaxed)
-            && (it.is_claimed_for(Purpose::Reader) || !fills[0].is_for_a_reader())
+        Tier::MEMORY.iter().any(|&tier| ledger.imminent()[tier] > 0)
+            && !has_room(ledger, fill)(Space::default())
     };
-    let counts = |it: &Entry| is_own(it) || is_ahead(it);
-    *has_evicted |= evict_for(ledger, fills, asker, |_| true) || evict_for(ledger, fills, asker, counts);
-    let (imminent, fits) = (ledger.imminent(), has_room(ledger, fills, counts));
-    if *has_evicted && Tier::MEMORY.iter().any(|&tier| imminent[tier] > 0) && !fits(Space::default()) {
-        return Some(WaitingFor::Eviction);
+    while is_freeing(&mut ledger.lock()) {
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    if fits(imminent) {
-        fills.iter().for_each(|it| it.replica().has_real_room.store(true, Relaxed));
-        return None;
-    }
-    // Others wait for one that has found room, so it must not wait for them.
-    if fills.iter().all(|it| it.replica().has_real_room.load(Relaxed)) {
-        return None;
-    }
-    let ahead = ledger.entries().filter(|(_, it)| is_writing(it) && is_ahead(it) && !is_own(it));
-    let held_by = Vec::from_iter(ahead.map(|(version, _)| (version.model.clone(), Obstacle::Loading)));
-    let needed_bytes = fills.iter().map(|it| it.total_bytes()).sum();
-    (!held_by.is_empty()).then_some(WaitingFor::Space { needed_bytes, held_by })
 }
 
 /// Returns whether it has evicted any.
-fn evict_for(ledger: &mut Ledger, fills: &[&Fill], asker: Asker, counts: impl Fn(&Entry) -> bool) -> bool {
-    let (imminent, has_room) = (ledger.imminent(), has_room(ledger, fills, counts));
+fn evict_for(ledger: &mut Ledger, fill: &Fill, asker: Asker) -> bool {
+    let (imminent, has_room) = (ledger.imminent(), has_room(ledger, fill));
     if has_room(imminent) {
         return false;
     }
-    // A load may copy from its version's other copies.
-    let is_another = |id| {
-        ledger
-            .find(id)
-            .is_some_and(|it| fills.iter().all(|fill| it.0.model.digest != fill.manifest().digest()))
-    };
+    // The load may copy from its version's other copies.
+    let is_another = |id| ledger.find(id).is_some_and(|it| it.0.model.digest != fill.manifest().digest());
     let plan = ledger.plan(Placement::Memory, asker).among(|it| is_another(it.id));
     let victims = plan.idle_victims(|freed| has_room(imminent + freed)).unwrap_or_default();
     victims.into_iter().filter(|&id| ledger.evict(id, asker)).count() > 0
 }
 
-fn is_writing(entry: &Entry) -> bool {
-    entry.is_being_filled() && !entry.replica.has_run_out()
-}
-
-/// Whether the loads' file systems can take all that is reserved for the copies that count, once so much has been freed.
-fn has_room<F: Fn(&Entry) -> bool>(
-    ledger: &Ledger,
-    fills: &[&Fill],
-    counts: F,
-) -> impl Fn(Space) -> bool + use<F> {
-    let filling = ledger.entries().filter(|(_, it)| is_writing(it) && counts(it));
+/// Whether the load's file systems can take all that is reserved on them, once so much has been freed.
+fn has_room(ledger: &Ledger, fill: &Fill) -> impl Fn(Space) -> bool + use<> {
+    let filling = ledger.entries().filter(|(_, it)| it.is_being_filled() && !it.replica.has_run_out());
     let unwritten: Space = filling.map(|(_, it)| it.charge - it.replica.chunks.lock().bytes).sum();
     let device = |tier| Some(ledger.tiers.root(tier)?.metadata().ok()?.dev());
     let room_beside = |tier| {
@@ -107,8 +51,7 @@ fn has_room<F: Fn(&Entry) -> bool>(
         let sharers = Vec::from_iter(Tier::MEMORY.into_iter().filter(|&it| device(it) == device(tier)));
         Some((sharers, found.f_bavail.saturating_mul(found.f_frsize)))
     };
-    let is_used = |tier: &Tier| fills.iter().any(|fill| fill.tiers().contains(tier));
-    let rooms = Vec::from_iter(Tier::MEMORY.into_iter().filter(is_used).filter_map(room_beside));
+    let rooms = Vec::from_iter(fill.replica().layout.tiers().filter_map(room_beside));
     move |freed| {
         rooms.iter().all(|(sharers, available)| {
             let sum = |space: Space| sharers.iter().map(|&tier| space[tier]).sum::<u64>();

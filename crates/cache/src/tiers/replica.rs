@@ -59,8 +59,6 @@ pub struct Replica {
     pub(crate) is_restored: AtomicBool,
     /// Its loads that may yet rebuild chunks from another version.
     pub(crate) rebuilders: AtomicU32,
-    /// Its present load found room on its file systems, which later loads must leave to it.
-    pub(crate) has_real_room: AtomicBool,
     /// Rotten chunks that peers have asked for, since it was last checked whole.
     pub rot_met: AtomicU32,
     /// Chunks in memory that must be checked before another reader is given the replica.
@@ -112,7 +110,6 @@ impl Replica {
             copying: Mutex::default(),
             is_restored: AtomicBool::new(false),
             rebuilders: AtomicU32::new(0),
-            has_real_room: AtomicBool::new(false),
             rot_met: AtomicU32::new(0),
             suspects: Mutex::default(),
             unready: Mutex::default(),
@@ -282,7 +279,6 @@ impl Replica {
 
     pub(super) fn end_filling(&self) {
         self.is_restored.store(false, Relaxed);
-        self.has_real_room.store(false, Relaxed);
         *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
         regions.into_iter().for_each(|(file, region)| self.model_dir.close_region(file, region));

@@ -69,6 +69,10 @@ impl Directory {
         chainload_watchdog::within(FIRST_LOOK, move || has_been_seen.fetch_or(own.exists(), Relaxed));
     }
 
+    pub fn has_been_seen(&self) -> bool {
+        self.has_been_seen.load(Relaxed)
+    }
+
     pub fn root(&self) -> &path::Path {
         &self.root
     }

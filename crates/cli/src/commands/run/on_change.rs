@@ -104,12 +104,16 @@ impl OnChange {
         Ok(())
     }
 
-    /// `None` if it is given up: once the tag has moved back, or has moved on and the load has gained nothing for
-    /// `patience`. That begins at zero, so that a mistaken tag that is put right does not reach the engine, and grows
-    /// until the engine has caught up, so that some load ends however often the tag moves.
+    /// `None` if it is given up: once the tag has moved back, or to a version in memory, or has moved on and the load
+    /// has gained nothing for `patience`. That begins at zero, so that a mistaken tag that is put right does not reach
+    /// the engine, and grows until the engine has caught up, so that some load ends however often the tag moves.
     fn load(&self, model: &ModelRef, patience: &mut Duration) -> anyhow::Result<Option<Lease>> {
-        let is_given_up = |stalled: Duration| {
-            let is_due = |it: ModelRef| it == self.serving.model || it != *model && stalled >= *patience;
+        // With no `stalled`, the load has ended.
+        let is_given_up = |stalled: Option<Duration>| {
+            let is_overtaken = |it: &ModelRef| {
+                stalled.map_or(patience.is_zero(), |stalled| stalled >= *patience || self.is_cached(it))
+            };
+            let is_due = |it: ModelRef| it == self.serving.model || it != *model && is_overtaken(&it);
             self.agent.resolve_any(&self.tag).is_ok_and(is_due)
         };
         let (agent, wanted) = self.agent.clone().cancellable();
@@ -122,15 +126,19 @@ impl OnChange {
                 (held_bytes, gained) = (progress.held_bytes, Instant::now());
             }
             if looked.elapsed() >= self.poll_interval {
-                wanted.take_if(|_| is_given_up(gained.elapsed()));
+                wanted.take_if(|_| is_given_up(Some(gained.elapsed())));
                 looked = Instant::now();
             }
         });
-        if wanted.is_some() && !is_given_up(Duration::ZERO) {
+        if wanted.is_some() && !is_given_up(None) {
             return Ok(Some(lease?));
         }
         *patience = LEAST_STALL.max(*patience * 2);
         Ok(None)
+    }
+
+    fn is_cached(&self, model: &ModelRef) -> bool {
+        self.agent.list().is_ok_and(|all| all.iter().any(|it| it.ready && it.model.digest == model.digest))
     }
 
     fn call(&self, Version { model, path, .. }: &Version) -> anyhow::Result<()> {

@@ -19,7 +19,7 @@ use std::{
 };
 
 use nix::sys::signal::SigSet;
-use rustix::process::{Signal, kill_current_process_group};
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, kill_current_process_group, wait};
 
 use super::SHELL;
 use crate::commands::run::supervisor::{
@@ -49,17 +49,29 @@ pub fn serve(line: Line) -> io::Result<()> {
     shell.env_remove(ROLE).env_remove(COMMAND).stdin(Stdio::null()).stdout(io::stderr());
     // SAFETY: the closure makes one system call.
     unsafe { shell.pre_exec(|| SigSet::empty().thread_set_mask().map_err(io::Error::from)) };
-    let (mut shell, to_run) = (shell.spawn()?, line.try_clone()?);
+    let (shell, to_run) = (Pid::from_child(&shell.spawn()?), line.try_clone()?);
     let (ended, end) = mpsc::channel();
     let has_ended = ended.clone();
-    thread::Builder::new().spawn(move || has_ended.send(Some(shell.wait())))?;
+    thread::Builder::new().spawn(move || has_ended.send(Some(reap_until(shell))))?;
     thread::Builder::new().spawn(move || ended.send(line.receive().ok().and(None)))?;
     match end.recv().ok().flatten() {
-        Some(status) => status?.code().map_or(Ok(()), |code| to_run.send(EXITED, code.cast_unsigned())),
+        Some(status) => {
+            status?.exit_status().map_or(Ok(()), |code| to_run.send(EXITED, code.cast_unsigned()))
+        }
         None => {
             _ = descendants.kill();
             // Without `/proc`, that has found nothing.
             Ok(kill_current_process_group(Signal::KILL)?)
+        }
+    }
+}
+
+/// The command's orphans are our children, and it may be waiting for one to be gone.
+fn reap_until(shell: Pid) -> io::Result<WaitStatus> {
+    loop {
+        let ended = rustix::io::retry_on_intr(|| wait(WaitOptions::empty()))?;
+        if let Some((_, status)) = ended.filter(|it| it.0 == shell) {
+            return Ok(status);
         }
     }
 }
