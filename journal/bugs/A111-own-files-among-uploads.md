@@ -11,4 +11,6 @@ Status: fixed
 
 **Test.** `what_people_have_saved_among_the_uploads_is_never_deleted`.
 
-**Cost.** An upload whose last version was published from it in place is listed, and not deleted.
+**The fix bred a bug,** which a separate test found: an upload that was published again under a second name was never deleted. Now the record of the name that uploaded it counts too, if the files are the same. The test is `test_an_upload_with_two_names_goes_with_the_last`.
+
+**Cost.** An upload whose last version was published from it in place, with other files, is listed, and not deleted.

@@ -5,8 +5,10 @@ Status: fixed
 
 **Cause.** A first use published the commit again with other files, so its URL stood for two versions.
 
-**Fix.** With `--once`, a commit that has been published is taken as it is, under any name.
+**Fix.** With `--once`, a commit that has been published under the same name is taken as it is. Under another, it is published anew, and its URL stays as it was.
+
+**The first fix bred a bug,** which a separate test found. It took any name's version, so `run` got a copy with only a tokenizer.
 
 **Test.** `python/tests/sources/test_first_run.py`, `test_a_first_run_leaves_a_commits_url_as_it_was`.
 
-**Cost.** The first choice of files holds for that newcomer too.
+**Cost.** Each name downloads its own copy.

@@ -251,7 +251,9 @@ def test_a_first_run_leaves_a_commits_url_as_it_was(hub: Hub, machine: Machine, 
     url = f"{URL}@{hub.push('org/llama', checkpoint())}"
     cluster.index(url, "--upload", "--exclude=original")
     words = ["--socket", cluster.add_agent().socket, "--store", cluster.store, "--", "ls", "{}/"]
-    assert [machine.run(it, *words) for it in (url, URL, url)] == ["config.json\nmodel.safetensors"] * 3
+    before, whole, after = (machine.run(it, *words) for it in (url, URL, url))
+    assert before == after == "config.json\nmodel.safetensors"
+    assert whole == f"{before}\noriginal"
 
 
 def test_a_frozen_download_is_taken_over(hub: Hub, machine: Machine) -> None:

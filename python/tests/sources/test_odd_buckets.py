@@ -1,5 +1,8 @@
 """Buckets that differ from S3 in small ways serve all the same."""
 
+import json
+import time
+
 import pytest
 from bucket import Bucket
 from checks import DENIED, assert_fails, load
@@ -31,8 +34,11 @@ def test_a_version_lives_its_whole_life(cluster: Cluster, oddity: str) -> None:
         store = bucket.store.replace(bucket.url, gateway.url)
         [ref] = {cluster.index(folder, store=store) for folder in ("a", "copy")}
         assert load(cluster.add_agent(store=store), ref) == {"w": b"weights"}
-        for _ in range(2):
-            assert_fails(cluster.command(*GC, "--store", store), 0)
+        began = int(time.time())
+        assert_fails(cluster.command(*GC, "--store", store), 0)
+        # This bucket dates every write to 1970.
+        assert json.loads(files[f".chainload/versions/{ref}"])["retired_unix_seconds"] >= began
+        assert_fails(cluster.command(*GC, "--store", store), 0)
         left = {key.split(".freed-")[0] for key in files if not key.startswith(".chainload/sweeps/")}
         assert left == {"a/w", "copy/w", f".chainload/versions/{ref}", f".chainload/manifests/{ref[2:]}"}
         for files["a/w"] in b"1", b"2":

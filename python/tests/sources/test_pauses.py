@@ -141,3 +141,12 @@ def test_the_grace_goes_by_the_stores_clock(cluster: Cluster) -> None:
     for days, fate in [(-8, "retire"), (0, "wait"), (8, "wait")]:
         outcome = run_paused(cluster, *gc, at="", meanwhile="true", seconds=days * 86_400)
         assert [(it["model"], it["fate"]) for it in json.loads(outcome.stdout)] == [(ref, fate)]
+
+
+def test_a_slow_clock_frees_nothing_before_its_own_time(cluster: Cluster) -> None:
+    """That is all that a dry run can go by."""
+    cluster.publish("m", FILES)
+    gc = ["gc", "--keep=0", "--grace=0s", "--without-fleet", "--json"]
+    for fate in "retire", "wait":
+        outcome = run_paused(cluster, *gc, at="", meanwhile="true", seconds=-600)
+        assert [it["fate"] for it in json.loads(outcome.stdout)] == [fate]

@@ -74,7 +74,7 @@ def test_publishing_again_closes_what_is_more_open_than_any_place(
     folder = save(store / "a")
     publish(store, folder)
     if other_place:
-        publish(store, other := save(store / "b"), name="other")
+        publish(store, other := save(store / "b"))
     if other_place == "private":
         other.chmod(0o700)
         os.chown(other, SECOND, SECOND)
@@ -172,7 +172,8 @@ def test_what_the_operator_has_opened_stays_open(store: Path, by_an_earlier_rele
         next(store.rglob("*.guarded")).unlink()
     else:
         publish(store, folder)
-    publish(store, folder, "--upload", name="experiment")
+    for flags in ["--upload"], [], []:
+        publish(store, folder, *flags, name="experiment")
     assert "manifests/" in seen_by(FIRST, store)
 
 
@@ -182,3 +183,22 @@ def test_uploading_again_closes_a_copy_that_is_more_open_than_its_source(store: 
     publish(store, source, "--upload")
     with known_bug("B117", "it stays open"):
         assert not seen_by(FIRST, store), "it stays open"
+
+
+def test_an_upload_with_two_names_goes_with_the_last(cluster: Cluster) -> None:
+    cluster.command(
+        "publish",
+        save(cluster.dir / "run"),
+        "--upload",
+        "--name=org/rc",
+        "--store",
+        cluster.store,
+        check=True,
+    )
+    [copy] = cluster.store.glob("chainload-uploads/**/secret-name/w")
+    cluster.command("publish", copy.parent.parent, "--name=m", "--store", cluster.store, check=True)
+    gc = ["--keep=0", "--grace=0s", "--delete-files", "--without-fleet", "--store", cluster.store]
+    for name in "org/rc", "org/rc", "m", "m":
+        assert copy.exists()
+        cluster.command("gc", name, *gc, check=True)
+    assert not copy.exists()

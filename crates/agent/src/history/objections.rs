@@ -27,6 +27,8 @@ struct Watched {
     settled: f64,
     /// It keeps the store's mount busy, until a `gc` has restored the version.
     objection: Option<File>,
+    /// The date of the retirement, if a use has followed it.
+    opposed: Option<u64>,
 }
 
 pub async fn keep_objecting(uses: Arc<Uses>, cache: Cache, servers: Servers, store: Store) {
@@ -42,6 +44,7 @@ pub async fn keep_objecting(uses: Arc<Uses>, cache: Cache, servers: Servers, sto
                 next_look: now,
                 settled: 0.0,
                 objection: None,
+                opposed: None,
             });
         }
         if all.values().all(|it| it.next_look > now) {
@@ -70,9 +73,13 @@ impl Watched {
             Err(StoreError::UnknownVersion(_)) => None,
             record => record?.retired_unix_seconds,
         };
+        let is_new_use = used > self.settled;
         self.settled = self.settled.max(used);
-        // A record has only the second in which it was retired.
-        let objection = match retired.filter(|&it| self.settled >= it as f64 + 1.0) {
+        // A record has only the second in which it was retired. If that is yet to come, the store's clock is ahead of
+        // ours, and the use may have been later.
+        let is_followed = |it: f64| self.settled >= it + 1.0 || is_new_use && it > unix_seconds();
+        self.opposed = retired.filter(|&it| self.opposed == Some(it) || is_followed(it as f64));
+        let objection = match self.opposed {
             Some(_) => store.object_to_freeing(model).await?,
             None => None,
         };

@@ -161,8 +161,8 @@ fn publish_by_commit(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)>
         return publish(args, name, Some(&naming));
     }
     let earlier = args.once.then(|| args.with_store(async |store| store.published_from(&commit).await));
-    // Under any name, since the first choice of files holds for a commit.
-    let (model, job) = match earlier.transpose()?.flatten() {
+    // Another name may have chosen other files, and keeps the commit's URL if so.
+    let (model, job) = match earlier.transpose()?.flatten().filter(|it| it.name == name) {
         Some(model) => (model, Job::of(0)),
         None => publish(args, name, Some(&Naming::incidental(&commit)?))?,
     };

@@ -31,6 +31,10 @@ impl Clock {
         } else {
             written
         };
+        // A bucket that keeps no dates gives the epoch.
+        if written == 0 {
+            return Ok(Self::default());
+        }
         let ahead_seconds = written as i64 - unix_seconds() as i64;
         Ok(Self {
             ahead_seconds: if ahead_seconds.unsigned_abs() > GRAIN_SECONDS { ahead_seconds } else { 0 },

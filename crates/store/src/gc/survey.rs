@@ -102,8 +102,8 @@ impl<'a> Surveyor<'a> {
             None => {}
         }
         let urls = self.store.urls().await?;
-        // The fleet is asked about just what is judged, by one reading of the clock.
-        let now = self.clock.now();
+        // The fleet is asked about just what is judged, by one reading of the clock. A dry run has only this machine's.
+        let now = self.clock.earliest();
         self.entries = entries;
         self.entries.values_mut().for_each(|it| it.clock = self.clock);
         let mut plan = rule::judge(&versions, &urls, &self.policy, now);

@@ -78,15 +78,23 @@ impl Store {
         Ok(model)
     }
 
-    /// Whether this process has made the folder, or it is on record as an upload of this very version.
+    /// Whether this process has made the folder, or it is on record as an upload of these very files, under this name or its own.
     async fn has_uploaded(&self, model: &ModelRef, folder: &str) -> Result<bool, StoreError> {
         if folder.ends_with(&format!("-{}", *UPLOADER)) {
             return Ok(true);
         }
-        match retrying(|| self.record(model)).await {
-            Err(error) if error.is_permanent() => Ok(false),
-            record => Ok(record?.places().any(|it| it.folder == folder && it.is_upload())),
+        let uploader = folder.rsplit_once('/').and_then(|it| it.0.split_once('/'));
+        let first = uploader.and_then(|it| format!("{}@{}", it.1, model.digest).parse::<ModelRef>().ok());
+        for named in [model].into_iter().chain(&first) {
+            let is_on_record = match retrying(|| self.record(named)).await {
+                Err(error) if error.is_permanent() => false,
+                record => record?.places().any(|it| it.folder == folder && it.is_upload()),
+            };
+            if is_on_record {
+                return Ok(true);
+            }
         }
+        Ok(false)
     }
 
     async fn write_notes(&self, model: &ModelRef, own: &VersionRecord) -> Result<(), StoreError> {

@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub struct Excess {
-    /// The files in each place that the version has, under any name.
+    /// The files in each place that the version has.
     places: Vec<Vec<String>>,
     /// What tells of those, besides the manifest.
     entries: Vec<String>,
@@ -28,7 +28,8 @@ pub struct Excess {
 
 impl Store {
     /// `access` is that of the `place` that is being published. Readers must not be locked out, so this is `None` too if that
-    /// place is new to the version, if another cannot be judged, or if the operator has vouched for the manifest.
+    /// place is new to the version, if another cannot be judged, or if the operator has vouched for the manifest. 0.4.0 left
+    /// no trace of that, so the same goes if the version has another name.
     pub(super) async fn find_excess(
         &self,
         model: &ModelRef,
@@ -52,9 +53,10 @@ impl Store {
         names.retain(|it| it.contains(&format!("@{digest}")));
         let largest = manifest.files().iter().max_by_key(|it| it.size).expect("a version has a file");
         let mut places = Vec::new();
-        for model in names.iter().filter_map(|it| it.parse::<ModelRef>().ok()) {
-            let record = match retrying(|| self.record(&model)).await {
+        for named in names.iter().filter_map(|it| it.parse::<ModelRef>().ok()) {
+            let record = match retrying(|| self.record(&named)).await {
                 Err(StoreError::UnknownVersion(_)) => continue,
+                Ok(_) if named != *model => return Ok(None),
                 Err(error) if error.is_permanent() => return Ok(None),
                 record => record?,
             };
