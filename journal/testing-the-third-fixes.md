@@ -18,8 +18,8 @@ Each separate test was made by a model that had not written the code, on the rel
 No test saw a wrong byte from the chains. But 60 of the 69 later finds were bred by fixes, and mends bred more in their turn. The commits after b612b011 have had no separate test.
 The fixes also made the source larger, by some 6,000 lines, where each was meant to replace a mechanism with a simpler one.
 
-**Undone,** since the new bug was worse than the old: [D200](bugs/D200-cancelled-load-keeps-its-room.md), [D201](bugs/D201-what-fits-waits-behind-a-stuck-load.md), and the others whose files say so.
-Both had a passing test, and one a property test. Each test shared its fix's picture of the system: one node, whole copies, one tier.
+**Undone,** since the new bug was worse than the old: [D200](bugs/D200-cancelled-load-keeps-its-room.md), [D201](bugs/D201-what-fits-waits-behind-a-stuck-load.md), C110, E161, D222 and a part of B108.
+The first two had a passing test, and one a property test. Each test shared its fix's picture of the system: one node, whole copies, one tier.
 
 **Changed tests.** A separate reading of 64 found 14 less strict. Twelve were restored, which showed F190. The other two are C113 and C114, cases that 0.4.0 passed by killing more than it had a right to.
 
@@ -39,4 +39,5 @@ So there is no difference, and both miss the goal of 86 s. A `stat` in an early 
 - The lossy lender was [N103](bugs/N103-lossy-lender-holds-up-every-load.md). With the fix it failed once more, at 15 s against 13, while the load average was near 200. The wait grows with the time that a call takes.
 - `a_loader_and_a_lender_whose_mounts_hang…` passed 288 of 288 runs at a load average of 37, in 8.6 s at most. With 30 at once on four cores, 15 of 90 passed its 12 s, with no stalled read among them: the test's throttled storage loses rate when it is woken late. It is unchanged.
 - `agents_that_start_with_their_loads_meet_in_etcd…` passed 160 of 160 runs on eight cores. Its cause was not found.
-- `a_denied_load_waits_for_its_lender_to_come_back` once exited with 77, two seconds after its paused lender resumed, at that load of 200. Its cause was not found.
+- `a_denied_load_waits_for_its_lender_to_come_back` once exited with 77, two seconds after its paused lender resumed, at that load of 200. That was N210.
+- Q210 to Q212 are three more. The tests that Q211 and Q212 changed have had no second reading yet.

@@ -16,10 +16,7 @@ use std::{
 use anyhow::{Context, ensure};
 use chainload_client::{AnyRef, Client, Lease, LoadOptions, ModelRef, Tier};
 
-use super::{
-    held::Leases,
-    words::{as_a_directory, substitute},
-};
+use super::{held::Leases, words::substitute};
 use crate::output;
 
 pub const SHELL: &str = "/bin/sh";
@@ -142,10 +139,7 @@ impl OnChange {
     }
 
     fn call(&self, Version { model, path, .. }: &Version) -> anyhow::Result<()> {
-        let variables = [
-            ("CHAINLOAD_MODEL_DIR", as_a_directory(path).into()),
-            ("CHAINLOAD_MODEL", model.to_string().into()),
-        ];
+        let variables = [("CHAINLOAD_MODEL_DIR", path.into()), ("CHAINLOAD_MODEL", model.to_string().into())];
         let status = runner::run(&substitute(&self.command, &[("", path)]), variables)?;
         let status = status.map_or("a signal".into(), |it| it.to_string());
         ensure!(status == "0", "the command of --on-change ended with {status} for {}", model.short());

@@ -37,11 +37,6 @@ impl FromStr for Labelled {
     }
 }
 
-/// As it is, with no ending, since programs go by its last word.
-pub fn as_a_directory(path: &Path) -> &Path {
-    path
-}
-
 /// Puts each directory in place of its `{label}`. `{{}}` is a plain `{}`, and other braces stay as they are.
 pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
     let (mut result, mut rest) = (OsString::new(), word.as_bytes());
