@@ -40,4 +40,7 @@ So there is no difference, and both miss the goal of 86 s. A `stat` in an early 
 - `a_loader_and_a_lender_whose_mounts_hang…` passed 288 of 288 runs at a load average of 37, in 8.6 s at most. With 30 at once on four cores, 15 of 90 passed its 12 s, with no stalled read among them: the test's throttled storage loses rate when it is woken late. It is unchanged.
 - `agents_that_start_with_their_loads_meet_in_etcd…` passed 160 of 160 runs on eight cores. Its cause was not found.
 - `a_denied_load_waits_for_its_lender_to_come_back` once exited with 77, two seconds after its paused lender resumed, at that load of 200. That was N210.
-- Q210 to Q212 are three more. The tests that Q211 and Q212 changed have had no second reading yet.
+- Q210 to Q212 are three more. A separate reading found their changed tests as strict. It noted that Q211's rounds should cancel each other's rollouts, and that D222's expected failure has lost three checks of its fix.
+- `a_reader_that_waits_for_a_hash…` kept touching a file until the agent replied, and failed if the agent made the file immutable first. It now stops then.
+- **What most of them share** is that `scripts/test` ran all its stages at once, at a load average of 100 to 216 on 32 cores. When the host also took half of the CPU, three tests passed their time limits, which assume that an agent runs every second.
+  Tests that watch a clock now run after the stages that only compute. No test's limit has changed, and the whole takes longer.

@@ -1,6 +1,7 @@
 # Sourced by scripts/test: its stages, and what runs them side by side.
 
-checks=(lints rust sweeps upgrade python hub_clients checker vllm)
+# The stages of one wave run side by side. Those whose tests watch a clock come later, and so have the machine.
+waves=("lints sweeps upgrade hub_clients vllm" rust "python checker")
 sweeps='test(a_thousand_random_fleets)'
 
 stage_build() {

@@ -85,6 +85,17 @@ def test_publishing_again_closes_what_is_more_open_than_any_place(
     assert ("manifests/" in seen_by(SECOND, store)) == bool(other_place)
 
 
+def test_publishing_again_closes_a_version_that_has_two_names(store: Path) -> None:
+    folder = save(store / "a")
+    publish(store, folder)
+    publish(store, folder, name="other")
+    folder.chmod(0o700)
+    publish(store, folder)
+    publish(store, folder, name="other")
+    with known_bug("B210", "it stays open"):
+        assert "manifests/" not in seen_by(FIRST, store), "it stays open"
+
+
 def test_a_bucket_needs_the_operators_word_once_for_files_that_need_a_login(cluster: Cluster) -> None:
     def by_policy(exchange: Exchange) -> object:
         is_denied = "/private" in exchange.path and "Authorization" not in exchange.headers

@@ -110,9 +110,12 @@ fn a_reader_that_waits_for_a_hash_is_not_told_that_it_waits_for_the_manifest() -
     touch()?;
     line.say("load", &model)?;
     let first_reply = thread::spawn(move || line.0.lines().next().unwrap());
-    // It is hashed again and again.
+    // It is hashed again and again, unless the agent wins the race, and makes it immutable.
     while !first_reply.is_finished() {
-        touch()?;
+        match touch() {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+            touched => touched?,
+        }
     }
     let reply: Value = serde_json::from_str(&first_reply.join().unwrap()?)?;
     assert!(reply["event"] != "progress" || reply["waiting_for"] == "its files to be verified", "{reply}");
