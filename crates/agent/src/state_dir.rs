@@ -29,10 +29,8 @@ pub fn state_places(
     let on_disk = is_disk_on.then(|| absolute(disk_dir.join("state"))).transpose()?;
     let folder = absolute(given.unwrap_or(&fixed))?;
     let dir = on_disk.clone().filter(|_| given.is_none()).unwrap_or(folder.clone());
-    let other_places =
-        [Some(fixed.clone()).filter(|it| !is_in_memory(it) || it.join(LIST).exists()), on_disk]
-            .into_iter()
-            .flatten();
+    let takes_a_spare = may_be_volatile || !is_in_memory(&fixed) || fixed.join(LIST).exists();
+    let other_places = [takes_a_spare.then(|| fixed.clone()), on_disk].into_iter().flatten();
     let is_only_in_a_tier =
         is_disk_on && folder.starts_with(absolute(disk_dir)?) && is_lost_in_a_reboot(&fixed);
 
@@ -139,5 +137,12 @@ mod tests {
             assert_eq!(pins.list, state.join(LIST));
         }
         Ok(())
+    }
+
+    #[test]
+    fn an_agent_that_may_keep_pins_in_memory_has_a_spare_beside_a_state_folder_on_its_disk() {
+        let (disk, socket) = (Path::new("/disk"), Path::new("/dev/shm/agent/socket"));
+        let (_, pins) = state_places(Some(&disk.join("state")), (disk, true), socket, "a", true).unwrap();
+        assert_eq!(pins.other_places, [lasting_state_dir(socket)]);
     }
 }

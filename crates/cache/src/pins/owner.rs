@@ -22,6 +22,8 @@ pub(super) fn claim(folder: &Path, me: &str) -> io::Result<String> {
     let path = folder.join(OWNER);
     match of(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
+        // A power cut after a copy leaves that, and it names nobody.
+        Ok(owner) if owner.is_empty() => fs::remove_file(&path)?,
         owner => return owner,
     }
     require_own(&chainload_paths::make_dirs(folder)?)?;
@@ -37,4 +39,11 @@ pub(super) fn claim(folder: &Path, me: &str) -> io::Result<String> {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => of(folder),
     }
+}
+
+#[test]
+fn an_empty_file_names_no_owner() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join(OWNER), "").unwrap();
+    assert_eq!([claim(folder.path(), "a").unwrap(), claim(folder.path(), "b").unwrap()], ["a", "a"]);
 }
