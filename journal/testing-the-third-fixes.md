@@ -23,6 +23,23 @@ The first two had a passing test, and one a property test. Each test shared its 
 
 **Changed tests.** A separate reading of 64 found 14 less strict. Twelve were restored, which showed F190. The other two are C113 and C114, cases that 0.4.0 passed by killing more than it had a right to.
 
+## The outside check of the promises
+
+It ran on b612b011, with seed 358590, on a crowded machine: 62,853 calls under 3,081 faults. Promises 1 to 4 held. It has not run since, so F220 is shown only by its unit tests. The numbers are the checker's own.
+
+| promise | stretch | what it saw | verdict |
+| --- | --- | --- | --- |
+| 136, 28, 30 | `storm`, `power-churn` | Pins went with a changed disk, and an empty `owner` refused them. | [F220](bugs/F220-changed-disk-takes-the-pins.md). |
+| 192, 193, 195, 204 | `orders`, `orders-directory` | A node lacked a version after a fleet `pin`, or kept a pin, some 25 times. | **Not traced.** It may be F220 too. |
+| 148, 202 | `doubts`, `admitted` | `evict --select` and `evict --fleet` exited with 0, and left out one target. | **Not traced.** |
+| 29 | `snug-churn` | A version was shown as pinned after `unpin`, once. | **Not traced.** |
+| 193 | `admitted` | A node that had missed 261 evictions kept an evicted copy. | **Not traced.** |
+| 104 | `vanishings` | A retired version gave 66, once. | **Not traced.** |
+| 209, 41, 73 | `declared-tight`, `keeps`, `snug` | A declared model that fitted was not staged; `--no-wait` gave 73 beside the version's own pin; a part's path was not the one expected. | **Not traced.** |
+| 137 | `absences` | `unpin` and `evict` succeeded after the list was damaged. | Probably right: a spare now has it. |
+| 32, 147, 229 | `absences`, `backs` | Exit 74 in place of 1; a second `tag --back` moved nothing. | Probably the intended changes. |
+| 7 | `known` | Three copies for each rack. | P7b. |
+
 ## What the fixes cost
 
 400 servers restart with no fault, scaled down, on a quiet machine of 32 cores. The two commits ran in turn.
