@@ -164,7 +164,7 @@ fn a_state_folder_that_is_mounted_late_keeps_its_pins_and_gains_those_from_meanw
     let ([early, late, other], agent) =
         (["a", "b", "c"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
     host.load(&early).and_then(|_| host.must(&["pin", &early]))?;
-    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
     let agent = host.agent(&[STATE])?;
     host.must(&["evict", &other, "--fleet"])?;
     host.load(&late).and_then(|_| host.must(&["pin", &late]))?;
@@ -183,7 +183,7 @@ fn an_unpin_from_before_a_late_mount_stands() -> Result<()> {
     for model in [&kept, &freed] {
         host.load(model).and_then(|_| host.must(&["pin", model]))?;
     }
-    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
     let agent = host.agent(&[STATE])?;
     host.load(&freed).and_then(|_| host.must(&["unpin", &freed]))?;
     host.mount_state(agent.0.id())?;
@@ -200,12 +200,14 @@ fn a_second_late_mount_brings_back_no_pin_from_the_first() -> Result<()> {
     let ([kept, freed], agent) =
         (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
     host.load(&kept).and_then(|_| host.must(&["pin", &kept]))?;
-    host.power_off(agent).and_then(|()| host.shell("mv home/state away"))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
     let agent = host.agent(&[STATE])?;
     host.load(&freed).and_then(|_| host.must(&["pin", &freed]))?;
     host.mount_state(agent.0.id())?;
     wait_until("it is back", || is_pinned(&host, &kept) && host.must(&["unpin", &freed]).is_ok())?;
-    host.power_off(agent).and_then(|()| host.shell("mv home/state away && mv beneath home/state"))?;
+    host.power_off(agent).and_then(|()| {
+        host.shell("rm -rf home/socket.state && mv home/state away && mv beneath home/state")
+    })?;
     let agent = host.agent(&[STATE])?;
     host.mount_state(agent.0.id())?;
     wait_until("it is back again", || is_pinned(&host, &kept))?;
