@@ -121,10 +121,14 @@ impl Marks {
     }
 
     pub async fn save_before_exit(&self) {
-        if self.registry.is_connected() {
-            _ = timeout(BEFORE_A_WRITE, self.settle()).await;
-        }
+        self.settle_within(BEFORE_A_WRITE).await;
         _ = timeout(BETWEEN_TRIES, self.save()).await;
+    }
+
+    pub async fn settle_within(&self, limit: Duration) {
+        if self.registry.is_connected() {
+            _ = timeout(limit, self.settle()).await;
+        }
     }
 
     /// Returns whether the acts so far are settled. The record takes a copy of the commands among them, if it can.

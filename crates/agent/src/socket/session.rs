@@ -41,6 +41,8 @@ use crate::{
     report::Detail,
 };
 
+/// No longer than `status` waits for the registry anyway.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A name in a question is sent to every node.
 const MAX_NAME_BYTES: usize = 512;
 /// A connection that says nothing, or reads nothing, gives up its place.
@@ -197,7 +199,10 @@ impl Session<'_> {
             }
             Request::Status { targets, with_versions } => {
                 let detail = if with_versions { Detail::Versions } else { Detail::Loads };
-                return Ok(Some(Reply::Status(agent.surveyor.survey(&targets, &detail).await)));
+                // Whoever has seen this node in touch may count on later orders to come after its loads.
+                let settle = agent.commander.orders.marks.settle_within(SETTLE_TIMEOUT);
+                let (status, ()) = tokio::join!(agent.surveyor.survey(&targets, &detail), settle);
+                return Ok(Some(Reply::Status(status)));
             }
             Request::History { name: Some(name), .. } if name.len() > MAX_NAME_BYTES => {
                 return Err(bad_request("no model has so long a name").into());

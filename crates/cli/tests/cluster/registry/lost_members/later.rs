@@ -36,6 +36,7 @@ fn an_eviction_that_is_heard_late_spares_a_later_load() -> Result<()> {
     cluster.start_agents([0])?;
     let _cut_off = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
     await_keys(&cluster, "members", 2)?;
+    wait_until("it is in touch", || is_connected(&cluster, 1))?;
     let (marker, model) = (held_by(&cluster, &[1])?, cluster.publish("later", Shape::of(1000))?);
     gate.shut();
     await_keys(&cluster, "members", 1)?;
