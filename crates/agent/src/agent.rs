@@ -160,6 +160,7 @@ impl Agent {
             registry: registry.clone(),
             relay: relay.clone(),
             orders: Arc::new(orders),
+            surveyor: surveyor.clone(),
         };
         let doctor = Doctor {
             state_trouble,

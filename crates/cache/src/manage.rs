@@ -108,6 +108,15 @@ impl Manager {
         self.ledger.lock().tiers.disk_trouble.clone()
     }
 
+    /// Whether the listings from now on show the copies of every disk that this node has had.
+    pub fn sees_every_copy(&self) -> bool {
+        let are_here = {
+            let view = self.pins.view.lock();
+            view.list.require_disks(&view.here).is_ok()
+        };
+        are_here && !self.ledger.lock().tiers.root(Tier::Disk).is_some_and(TierPath::is_stale)
+    }
+
     /// Whether a reboot would lose the pins.
     pub fn pins_are_volatile(&self) -> bool {
         self.pins.view.lock().is_volatile

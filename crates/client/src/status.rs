@@ -289,12 +289,24 @@ impl Targets {
             || self.nodes.contains(&member.node)
     }
 
+    /// Those that match none of `members`, in words.
+    pub fn unmatched<'a>(&self, members: impl Iterator<Item = &'a Member> + Clone) -> Option<String> {
+        let domains = self.domains.iter().filter(|&name| members.clone().all(|it| !it.is_within(name)));
+        let nodes = self.nodes.iter().filter(|&name| members.clone().all(|it| it.node != *name));
+        let (domains, nodes) =
+            (domains.map(|it| format!("domain `{it}`")), nodes.map(|it| format!("node `{it}`")));
+        let names = domains.chain(nodes).reduce(|all, next| format!("{all}, {next}"));
+        let Some(selector) = self.selector() else { return names };
+        let names = names.or_else(|| members.clone().next().is_none().then(|| "node".into()))?;
+        Some(format!("{names} with `{selector}`"))
+    }
+
     /// As `--select` takes it.
     pub fn selector(&self) -> Option<String> {
         self.select.iter().map(Condition::to_string).reduce(|all, next| format!("{all},{next}"))
     }
 
-    fn are_everywhere(&self) -> bool {
+    pub fn are_everywhere(&self) -> bool {
         self.domains.is_empty() && self.nodes.is_empty()
     }
 }

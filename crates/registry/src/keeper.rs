@@ -51,6 +51,8 @@ pub struct Keeper {
     saved: watch::Sender<u64>,
     /// This agent has not had the record before, and has yet to look for what an earlier release has left.
     is_new: AtomicBool,
+    /// The fleet and the highest number that it remembered at its start.
+    pub remembered: Option<(FleetId, u64)>,
 }
 
 struct State {
@@ -75,9 +77,10 @@ impl Keeper {
         let is_new = (found.is_none() && !driver.addresses().is_empty()).into();
         let found = found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode(&it));
         let replica = Replica::recall(&driver.addresses(), &security.seals(b""), found);
+        let remembered = replica.fleet().map(|it| (it, replica.record().highest()));
         let state = State { replica, counted: Instant::now(), heard: String::new(), stored: None }.into();
         let (wishes, changes, saved) = Default::default();
-        Self { driver, security, shelf, state, wishes, changes, saved, is_new }
+        Self { driver, security, shelf, state, wishes, changes, saved, is_new, remembered }
     }
 
     pub fn fleet(&self) -> Option<FleetId> {

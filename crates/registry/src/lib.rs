@@ -198,6 +198,11 @@ impl Registry {
         self.0.keeper.with_record(Record::highest)
     }
 
+    /// The same as this agent's last life left it, and of which fleet.
+    pub fn remembered_number(&self) -> Option<(FleetId, u64)> {
+        self.0.keeper.remembered
+    }
+
     /// With every edit that was confirmed before this call, and that the registry or this agent still has.
     pub async fn read_wishes(&self) -> Result<Wishes, RegistryError> {
         self.0.keeper.read().await

@@ -22,7 +22,7 @@ from checks import (
 from checks import agents_log_in as agents_log_in
 from conftest import Cluster, known_bug, wait_until
 from hub import Hub, sha256
-from server import Server
+from server import Exchange, Server
 from test_whole import HARMED
 
 import chainload
@@ -297,6 +297,23 @@ def test_an_answer_with_no_length_that_is_cut_short_fails_no_load(hub, cluster):
 
     with Server(deliver) as hub.cdn:
         assert load(cluster.add_agent(), ref) == files
+
+
+def test_a_download_that_begins_whole_goes_on_in_ranges(hub: Hub, cluster: Cluster) -> None:
+    files, misses = {"weights.bin": os.urandom(9 << 20)}, iter(range(1))
+    hub.push("org/llama", files)
+
+    def deliver(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        is_miss = next(misses, None) is not None
+        return (
+            (200, {"Connection": "close"}, files["weights.bin"][:100_000])
+            if is_miss
+            else hub.deliver(exchange)
+        )
+
+    with Server(deliver) as hub.cdn:
+        ref = cluster.index("hf://org/llama", "--upload")
+    assert load(cluster.add_agent(), ref) == files
 
 
 def test_a_copy_in_the_store_rescues_a_load_that_waits_for_the_hub(hub, cluster):

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use chainload_client::{
-    ModelRef, Refusal,
+    ModelRef, Refusal, RefusalKind,
     command::{Action, Outcome, Report},
     status::{Member, Targets},
 };
@@ -14,7 +14,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{
-    Orders,
+    Orders, Surveyor,
     members::Fleet,
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
@@ -35,10 +35,42 @@ pub struct Commander {
     pub registry: Registry,
     pub relay: Relay,
     pub orders: Arc<Orders>,
+    pub surveyor: Surveyor,
 }
 
 impl Commander {
     pub async fn command(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        targets: &Targets,
+    ) -> Result<Report, Refusal> {
+        let relabelled = self.check(model, targets).await?;
+        let mut report = self.carry_out(action, model, targets).await?;
+        let is_named =
+            |it: &Member| report.absent.contains(it) || report.outcomes.iter().any(|named| named.0 == *it);
+        let unnamed = Vec::from_iter(relabelled.into_iter().filter(|it| !is_named(it)));
+        report.absent.extend(unnamed);
+        Ok(report)
+    }
+
+    /// Refuses a name that fits no node, so that nothing is recorded. Returns the targets that the registry would overlook.
+    async fn check(&self, model: &ModelRef, targets: &Targets) -> Result<Vec<Member>, Refusal> {
+        if *targets == Targets::default() {
+            return Ok(Vec::new());
+        }
+        let fleet = Fleet::find(&self.me, &self.registry, targets).await;
+        let relabelled = self.surveyor.relabelled(&fleet.unselected, targets).await;
+        match targets.unmatched(fleet.members.iter().chain(&fleet.absent).chain(&relabelled)) {
+            Some(names) if fleet.doubt.is_none() => {
+                let cause = format_args!("the fleet has no {names}, so nothing has changed; check the name");
+                Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause))
+            }
+            _ => Ok(relabelled),
+        }
+    }
+
+    async fn carry_out(
         &self,
         action: Action,
         model: &ModelRef,

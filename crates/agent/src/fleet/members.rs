@@ -20,6 +20,8 @@ pub struct Fleet {
     pub members: Vec<Member>,
     /// Those that lately were.
     pub absent: Vec<Member>,
+    /// Other absent nodes, which only their labels leave out. The registry does not know what those are now.
+    pub unselected: Vec<Member>,
     pub rollouts: Vec<Rollout>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
@@ -56,12 +58,20 @@ impl Fleet {
             .find(|it| labelled(it).is_none() && targets.have_the_place_of(&member(it)));
         let unlabelled = unlabelled
             .map(|it| format!("the labels of {} are unknown; restart or upgrade its agent", it.node));
+        let absent = among(targets, roster.absent.iter().filter_map(labelled));
+        let selected = HashSet::<_>::from_iter(&absent);
+        let unselected = roster
+            .absent
+            .iter()
+            .map(member)
+            .filter(|it| targets.have_the_place_of(it) && !selected.contains(it));
         Self {
+            unselected: unselected.collect(),
             members: among(
                 targets,
                 [me.clone()].into_iter().chain(roster.registered.iter().filter_map(labelled)),
             ),
-            absent: among(targets, roster.absent.iter().filter_map(labelled)),
+            absent,
             rollouts: Wanted::of(&wishes.unwrap_or_default()).rollouts,
             lacks_only_labels: doubt.is_none() && unlabelled.is_some(),
             doubt: doubt.or(unlabelled),

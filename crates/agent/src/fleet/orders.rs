@@ -54,6 +54,8 @@ pub struct Orders {
     turns: Order,
     /// The last try at each version's duty of each kind.
     tries: Mutex<HashMap<(Digest, Action), Try>>,
+    /// The pins that were given while the agent was away are in place, or cannot be had in time.
+    has_returned: watch::Sender<bool>,
 }
 
 type Parsed = (watch::Receiver<Option<Wishes>>, Option<Arc<Wanted>>);
@@ -86,8 +88,8 @@ impl Orders {
         let (me, mut wishes) = (Arc::new(me), registry.watch_wishes());
         wishes.mark_changed();
         let marks = Marks::new(me.clone(), registry.clone(), cache.manage());
-        let (turns, tries) = Default::default();
-        Self { me, registry, cache, manager, rollouts, marks, wanted: (wishes, None).into(), turns, tries }
+        let (wanted, (turns, tries, has_returned)) = ((wishes, None).into(), Default::default());
+        Self { me, registry, cache, manager, rollouts, marks, wanted, turns, tries, has_returned }
     }
 
     pub fn obeys_by_itself(&self) -> bool {
@@ -106,7 +108,26 @@ impl Orders {
             }
             Some(look)
         });
-        tokio::join!(pins, evictions, self.marks.keep());
+        let first = async {
+            _ = timeout(LOCAL_TIMEOUT, self.registry.watch_wishes().wait_for(Option::is_some)).await;
+            _ = timeout(AFTER_A_FAILURE, self.catch_up()).await;
+            self.has_returned.send_replace(true);
+        };
+        tokio::join!(pins, evictions, first, self.marks.keep());
+    }
+
+    /// Returns once a load of these versions can evict nothing that the node has yet to pin.
+    pub async fn await_missed_pins(&self, versions: &[Digest]) {
+        let may_evict = || {
+            let held = self.cache.manage().versions();
+            let is_whole = |it: &VersionStatus| it.tiers.iter().any(|(_, bytes)| *bytes >= it.total_bytes);
+            let has = |digest: &Digest| held.iter().any(|it| it.model.digest == *digest && is_whole(it));
+            held.iter().any(|it| !versions.contains(&it.model.digest)) && !versions.iter().all(has)
+        };
+        if !*self.has_returned.borrow() && self.obeys_by_itself() && self.registry.is_shared() && may_evict()
+        {
+            _ = self.has_returned.subscribe().wait_for(|it| *it).await;
+        }
     }
 
     async fn repeat(&self, step: impl AsyncFn() -> Option<Look>) {
@@ -150,15 +171,20 @@ impl Orders {
         };
         let (cache, fleet) = (self.cache.manage(), self.registry.fleet_id()?.0);
         let trouble = cache.pins_trouble().filter(|it| !matches!(it, ManageError::StateFails(..)));
+        let is_all = cache.sees_every_copy();
         let (copies, pins) = (cache.versions().into_iter(), cache.operators_pins());
         let copies = HashMap::<_, _>::from_iter(copies.map(|it| (it.model.digest, it)));
         let held = BTreeMap::from_iter(copies.iter().map(|(digest, it)| {
             (*digest, Held { model: it.model.clone(), is_pinned: pins.contains(digest) })
         }));
         let duties = match trouble {
-            None => self.marks.change(|it| it.review(fleet, &wanted, &self.me, &held)),
+            None => self.marks.change(|it| {
+                it.begin_at(self.registry.remembered_number().map(|(fleet, number)| (fleet.0, number)));
+                it.review(fleet, &wanted, &self.me, &held, is_all)
+            }),
             Some(_) => {
-                let rollouts = self.marks.read(Clone::clone).review(fleet, &wanted, &self.me, &held).rollouts;
+                let rollouts =
+                    self.marks.read(Clone::clone).review(fleet, &wanted, &self.me, &held, is_all).rollouts;
                 Duties { rollouts, ..Duties::default() }
             }
         };

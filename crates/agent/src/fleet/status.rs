@@ -90,8 +90,9 @@ impl Surveyor {
     }
 
     async fn survey_except(&self, targets: &Targets, detail: &Detail, except: &[SocketAddr]) -> FleetStatus {
-        let Fleet { members, absent, rollouts, doubt, lacks_only_labels } =
+        let Fleet { members, mut absent, unselected, rollouts, doubt, lacks_only_labels } =
             Fleet::find(&self.me, &self.registry, targets).await;
+        absent.extend(self.relabelled(&unselected, targets).await);
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
             registry_error: doubt,
@@ -128,6 +129,20 @@ impl Surveyor {
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| taken.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();
         status
+    }
+
+    /// Those that run on without the registry, and whose labels now make them targets. They may not know their fleet.
+    pub(super) async fn relabelled(&self, unselected: &[Member], targets: &Targets) -> Vec<Member> {
+        let question = Question::Status { others: Vec::new(), detail: Detail::Uses(Vec::new()) }
+            .encode_with(&Scope { fleet: None });
+        let (question, quotas) = (&question, &Quotas::default());
+        let ask = |known: Member| async move {
+            let answer = self.relay.ask(known.addr, question.clone()).await.ok()?.await.ok()?;
+            let mut members = quotas.unpack(known.addr, &answer)?.into_iter().map(|it| it.member);
+            members.find(|it| *it == known && targets.include(it))
+        };
+        let answers = stream::iter(unselected.to_vec()).map(ask).buffer_unordered(MAX_SPARE_CALLS);
+        answers.take_until(sleep(NODE_TIMEOUT)).filter_map(std::future::ready).collect().await
     }
 
     pub(super) async fn answer_peer(

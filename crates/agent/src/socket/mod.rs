@@ -139,9 +139,8 @@ impl Socket {
             };
             let user = users.user_of(client.uid());
             let (agent, share) = (agent.clone(), users.share_of(user));
-            let serve = async move |silence| {
-                if let Err(error) = share.pace(session::serve(&agent, stream, client, &share, silence)).await
-                {
+            let serve = async move |doing| {
+                if let Err(error) = share.pace(session::serve(&agent, stream, client, &share, doing)).await {
                     tracing::debug!(%error, "a client went away");
                 }
             };

@@ -29,7 +29,7 @@ use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec, LinesCodecError};
 use tracing::{info, warn};
 
 use super::{
-    clients::Silence,
+    clients::{Activity, Doing},
     fairness::{MAX_VERSIONS, Share},
     file_reply,
     lines::Lines,
@@ -58,7 +58,7 @@ struct Session<'a> {
     agent: &'a Agent,
     client: UCred,
     share: &'a Share,
-    silence: Silence,
+    doing: Doing,
     requests: Requests<'a>,
     replies: Replies<'a>,
     /// Keeps the client in `status`.
@@ -70,7 +70,7 @@ pub async fn serve(
     mut stream: UnixStream,
     client: UCred,
     share: &Share,
-    silence: Silence,
+    doing: Doing,
 ) -> anyhow::Result<()> {
     let (input, output) = stream.split();
     let requests = FramedRead::new(input, Lines::new(share));
@@ -78,7 +78,7 @@ pub async fn serve(
         agent,
         client,
         share,
-        silence,
+        doing,
         requests,
         replies: FramedWrite::new(output, LinesCodec::new()),
         server: None,
@@ -97,9 +97,12 @@ pub async fn serve(
 
 impl Session<'_> {
     async fn listen(&mut self) -> anyhow::Result<Option<Result<Request, Refusal>>> {
-        *self.silence.lock() = Some(Instant::now());
+        *self.doing.lock() = Activity::Silent(Instant::now());
         let request = timeout(IDLE_TIMEOUT, receive(&mut self.requests)).await?;
-        *self.silence.lock() = None;
+        *self.doing.lock() = match request {
+            Some(Ok(Request::Load { .. } | Request::Wait { .. })) => Activity::AwaitingALoad,
+            _ => Activity::AwaitingAnAnswer,
+        };
         Ok(request)
     }
 
@@ -331,6 +334,10 @@ impl Session<'_> {
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let pid = visible_pid(self.client);
         let versions = Vec::from_iter([&model].into_iter().chain(&with).map(|it| it.digest));
+        let missed_pins = agent.commander.orders.await_missed_pins(&versions);
+        self.attend(missed_pins, || awaiting("the pins that this node has missed"))
+            .await
+            .context("it hung up")?;
         let reader = Reader::begin(&agent.loader, model.clone(), part.clone(), with, pid, has_lease);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
@@ -430,7 +437,11 @@ fn visible_pid(client: UCred) -> Option<u32> {
 }
 
 fn behind_own_loads() -> Progress {
-    Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() }
+    awaiting("this user's other loads")
+}
+
+fn awaiting(what: &str) -> Progress {
+    Progress { waiting_for: Some(what.into()), ..Progress::default() }
 }
 
 /// `None` if the client goes first, which the next report shows.

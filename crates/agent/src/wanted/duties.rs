@@ -55,6 +55,7 @@ pub struct Duty {
 /// Which orders are over for a node. It lasts as the pins do, and no state of the record sets it back.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Obeyed {
+    #[serde(deserialize_with = "versions")]
     versions: BTreeMap<Digest, Done>,
     /// The fleet, and the latest of its orders that has been reviewed.
     #[serde(default)]
@@ -65,10 +66,8 @@ pub struct Obeyed {
 #[serde(default)]
 struct Done {
     /// Pins and unpins up to this are over.
-    #[serde(deserialize_with = "mark")]
     pin: u64,
     /// Evictions up to this are over.
-    #[serde(deserialize_with = "mark")]
     copy: u64,
     /// The last eviction that was refused, and the last that was not. That one ends the rollouts before it.
     refused: u64,
@@ -103,12 +102,14 @@ impl Node {
 
 impl Obeyed {
     /// Takes in the record of this `fleet` as it is now, and returns what is left to do.
+    /// Unless `held` `is_all` that the node has, what the record forgets meanwhile counts as missed.
     pub fn review(
         &mut self,
         fleet: u64,
         wanted: &Wanted,
         me: &Node,
         held: &BTreeMap<Digest, Held>,
+        is_all: bool,
     ) -> Duties {
         // Another fleet's numbers say nothing of this one's rollouts.
         if self.reviewed.is_some_and(|it| it.0 != fleet) {
@@ -116,7 +117,7 @@ impl Obeyed {
         }
         let reviewed = self.reviewed.filter(|it| it.0 == fleet).map(|it| it.1);
         let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
-        self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));
+        self.reviewed = Some((fleet, reviewed.map_or(latest, |it| if is_all { it.max(latest) } else { it })));
         let mut orders = BTreeMap::<_, Vec<_>>::from_iter(held.keys().map(|&it| (it, Vec::new())));
         for order in wanted.orders.iter().rev().filter(|it| it.verb != Verb::Cancel && me.is_meant_by(it)) {
             orders.entry(order.model.digest).or_default().push(order);
@@ -154,10 +155,15 @@ impl Obeyed {
             wanted.orders.iter().map(|it| &it.model).chain(wanted.rollouts.iter().map(|it| &it.model));
         let named = HashSet::<_>::from_iter(named.map(|it| it.digest).chain(held.keys().copied()));
         // An earlier record does not show which marks are still needed.
-        if reviewed.is_none_or(|it| it <= latest) {
+        if is_all && reviewed.is_none_or(|it| it <= latest) {
             self.versions.retain(|digest, it| named.contains(digest) || it.unsettled.is_some());
         }
         duties
+    }
+
+    /// 0.4.0 did not note how far it had reviewed, so the record that it had heard stands for that.
+    pub fn begin_at(&mut self, heard: Option<(u64, u64)>) {
+        self.reviewed = self.reviewed.or(heard);
     }
 
     /// Whether a duty has ceased to be one since it was found.
@@ -352,16 +358,28 @@ fn has_later(wanted: &Wanted, me: &Node, verb: Verb, digest: Digest, number: u64
     later.any(|it| (it.verb, it.model.digest) == (verb, digest) && me.is_meant_by(it))
 }
 
-/// 0.4.0 also kept the date of the last local act, below which orders were over.
-fn mark<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+/// 0.4.0 kept each mark with the date of the last local act, below which orders were over.
+fn versions<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<Digest, Done>, D::Error> {
     #[derive(Deserialize)]
     #[serde(untagged)]
-    enum Mark {
-        Number(u64),
-        Dated { number: u64, date: u64 },
+    enum Stored {
+        Dated { pin: Mark, copy: Mark },
+        Numbered(Done),
     }
-    Ok(match Mark::deserialize(from)? {
-        Mark::Number(number) => number,
-        Mark::Dated { number, date } => number.max(date.saturating_sub(1)),
-    })
+    #[derive(Deserialize)]
+    struct Mark {
+        number: u64,
+        date: u64,
+    }
+    let over = |it: &Mark| it.number.max(it.date.saturating_sub(1));
+    let done = |stored| match stored {
+        Stored::Numbered(done) => done,
+        Stored::Dated { pin, copy } => Done {
+            pin: over(&pin),
+            copy: over(&copy),
+            is_pinned_by_order: pin.number > pin.date,
+            ..Done::default()
+        },
+    };
+    Ok(BTreeMap::<Digest, _>::deserialize(from)?.into_iter().map(|(key, it)| (key, done(it))).collect())
 }

@@ -3,7 +3,7 @@
 //! A later order does not replace an earlier one, since an eviction between the two was refused or obeyed because of it.
 //! Once spent orders are dropped, the record says for which versions, and up to which number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chainload_client::{ModelRef, status::Targets};
 use chainload_model::Digest;
@@ -16,8 +16,8 @@ use super::{Wanted, end_rollouts};
 const FORGOTTEN: &str = "forgotten";
 /// Of the evictions, unpins and cancellations that only absent nodes still need. They take about 70 kB.
 pub(super) const MOST_SPENT: usize = 256;
-/// Of the pins and unpins that were given on a node. They take about 100 kB, which every agent is sent at each change.
-const MOST_LOCAL: usize = 512;
+/// Of the pins that were given on a node, and of such unpins. Each kind takes up to 100 kB, which every agent is sent at each change.
+pub(super) const MOST_LOCAL: usize = 512;
 /// With the entries that have ended, that is the record's 1 MB.
 const MOST_BYTES: usize = 900_000;
 /// What the record takes for an entry, beside its key and value.
@@ -100,7 +100,14 @@ impl Order {
 
     /// Whether every node that is one of these `targets` takes it up.
     fn reaches(&self, targets: &Targets) -> bool {
-        self.local_to.is_none() && (self.targets == *targets || self.targets == Targets::default())
+        fn has_all<T: Ord>(all: &[T], some: &[T]) -> bool {
+            BTreeSet::from_iter(all).is_superset(&some.iter().collect())
+        }
+        let ours = &self.targets;
+        let has_places = has_all(&ours.domains, &targets.domains) && has_all(&ours.nodes, &targets.nodes);
+        self.local_to.is_none()
+            && has_all(&targets.select, &ours.select)
+            && (ours.are_everywhere() || has_places && !targets.are_everywhere())
     }
 }
 
@@ -173,7 +180,6 @@ pub fn make_room(edit: &mut Edit) {
             _ => {}
         }
     }
-    local.sort_by_key(|it| it.verb != Verb::Pin);
 
     let size = |key: &String| key.len() + wishes[key].to_string().len() + ENTRY_BYTES;
     let mut bytes: usize = wishes.keys().map(size).sum();
@@ -188,9 +194,12 @@ pub fn make_room(edit: &mut Edit) {
             edit.put(FORGOTTEN.into(), json!(forgotten), None);
         }
     }
-    while local.len() > MOST_LOCAL || bytes > MOST_BYTES {
-        let Some(order) = local.pop() else { break };
-        bytes -= size(&order.key);
-        edit.end(order.key.clone());
+    for verb in [Verb::Unpin, Verb::Pin] {
+        let mut kept = Vec::from_iter(local.iter().filter(|it| it.verb == verb));
+        while kept.len() > MOST_LOCAL || bytes > MOST_BYTES {
+            let Some(order) = kept.pop() else { break };
+            bytes -= size(&order.key);
+            edit.end(order.key.clone());
+        }
     }
 }

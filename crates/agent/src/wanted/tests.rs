@@ -11,7 +11,7 @@ use proptest::{collection::vec, prelude::*};
 
 use super::{
     duties::{Duties, Held, Node, Obeyed},
-    orders::MOST_SPENT,
+    orders::{MOST_LOCAL, MOST_SPENT},
     tags::move_tag,
     *,
 };
@@ -75,6 +75,8 @@ pub(super) struct Machine {
     pub cached: BTreeSet<u8>,
     pub pinned: BTreeSet<u8>,
     pub leased: BTreeSet<u8>,
+    /// On a disk that is not mounted.
+    away: BTreeSet<u8>,
     staged: HashSet<String>,
     heard: u64,
     ticket: u64,
@@ -88,8 +90,8 @@ impl Machine {
             id: name.into(),
             trusts_the_record: true,
         };
-        let (obeyed, cached, pinned, leased, staged, heard, ticket) = Default::default();
-        Self { me, obeyed, cached, pinned, leased, staged, heard, ticket }
+        let (obeyed, cached, pinned, leased, away, staged, heard, ticket) = Default::default();
+        Self { me, obeyed, cached, pinned, leased, away, staged, heard, ticket }
     }
 
     /// It has loaded these while it heard the record.
@@ -127,7 +129,13 @@ impl Machine {
         let held =
             |it: &u8| (model(*it).digest, Held { model: model(*it), is_pinned: self.pinned.contains(it) });
         let held = self.cached.union(&self.pinned).map(held).collect();
-        self.obeyed.review(0, record.parsed.get_or_init(|| record.wanted()), &self.me, &held)
+        self.obeyed.review(
+            0,
+            record.parsed.get_or_init(|| record.wanted()),
+            &self.me,
+            &held,
+            self.away.is_empty(),
+        )
     }
 
     /// As an agent does. It is asked how the order with the number `told` went. Returns how many it carried out.
@@ -218,6 +226,69 @@ fn a_node_that_has_missed_more_than_the_record_remembers_still_obeys_and_keeps_t
         (node.cached, node.pinned),
         ([by_fleet, by_hand, idle, loaded, staged].into(), [by_fleet, by_hand].into())
     );
+}
+
+#[test]
+fn a_disk_that_returns_late_loses_what_was_evicted_and_keeps_what_was_loaded_since() {
+    let ([evicted, reloaded, idle], mut record) = ([0, 1, 2], Record::default());
+    let mut node = Machine::with(0..3, &mut record);
+    record.order(Verb::Evict, reloaded, 0);
+    node.catch_up(&mut record, None);
+    node.act(None, reloaded);
+    node.catch_up(&mut record, None);
+    record.order(Verb::Evict, evicted, 0);
+    record.evict_others(MOST_SPENT + 2, &targets(0));
+    node.away = std::mem::take(&mut node.cached);
+    node.catch_up(&mut record, None);
+    node.cached = std::mem::take(&mut node.away);
+    node.catch_up(&mut record, None);
+    assert_eq!(node.cached, [reloaded, idle].into());
+}
+
+#[test]
+fn a_node_that_was_last_run_by_0_4_0_obeys_what_the_record_has_since_forgotten() {
+    let ([evicted, by_fleet, by_hand], mut record) = ([0, 1, 2], Record { date: 50, ..Record::default() });
+    [by_fleet, by_hand].into_iter().for_each(|it| record.order(Verb::Pin, it, 0));
+    let done =
+        |number, date| json!({"pin": {"number": number, "date": date}, "copy": {"number": 0, "date": 0}});
+    let versions =
+        BTreeMap::from([(model(by_fleet).digest, done(50, 0)), (model(by_hand).digest, done(51, 52))]);
+    let mut node = Machine::new("me");
+    (node.cached, node.pinned) = ([evicted, by_fleet, by_hand].into(), [by_fleet, by_hand].into());
+    node.obeyed = serde_json::from_value(json!({"versions": versions, "floor": 0})).unwrap();
+    node.obeyed.begin_at(Some((0, record.number)));
+    record.date = 100;
+    record.order(Verb::Evict, evicted, 0);
+    record.order(Verb::Unpin, by_fleet, 0);
+    record.order(Verb::Evict, by_hand, 0);
+    record.evict_others(MOST_SPENT + 2, &targets(0));
+    node.restart();
+    node.catch_up(&mut record, None);
+    assert_eq!((node.cached.contains(&evicted), node.pinned), (false, [by_hand].into()));
+}
+
+#[test]
+fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
+    let nodes = |names: &[&str]| Targets { nodes: names.iter().map(|&it| it.into()).collect(), ..targets(0) };
+    for (unpinned, stands) in [(&["b", "a"][..], false), (&["c", "b", "a"], false), (&["a"], true)] {
+        let mut record = Record::default();
+        record.edit(|it| _ = order(it, Verb::Pin, &model(0), &nodes(&["a", "b"])));
+        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &nodes(unpinned)));
+        record.evict_others(MOST_SPENT + 2, &targets(0));
+        assert_eq!(record.wanted().orders.iter().any(|it| it.model == model(0)), stands, "{unpinned:?}");
+    }
+}
+
+#[test]
+fn local_pins_and_unpins_do_not_crowd_each_other_out() {
+    for (many, last) in [(Verb::Pin, Verb::Unpin), (Verb::Unpin, Verb::Pin)] {
+        let mut record = Record::default();
+        record
+            .edit(|edit| (0..=MOST_LOCAL).for_each(|it| keep_local(edit, &it.to_string(), many, &model(0))));
+        record.edit(|it| keep_local(it, "me", last, &model(0)));
+        let count = |verb| record.wanted().orders.iter().filter(|it| it.verb == verb).count();
+        assert_eq!([many, last].map(count), [MOST_LOCAL, 1]);
+    }
 }
 
 #[test]
@@ -348,8 +419,9 @@ fn an_apply_after_a_restore_lets_the_next_move_count_though_the_version_is_the_s
 fn a_local_eviction_ends_no_rollout_of_the_nodes_next_fleet() {
     let (mut record, Machine { me, mut obeyed, .. }) = (Record::default(), Machine::new("me"));
     record.edit(|it| _ = declare(it, &[rollout(1, 0)], &BTreeMap::new()));
-    let is_ended =
-        |it: &mut Obeyed, fleet| it.review(fleet, &record.wanted(), &me, &BTreeMap::new()).rollouts[0].1;
+    let is_ended = |it: &mut Obeyed, fleet| {
+        it.review(fleet, &record.wanted(), &me, &BTreeMap::new(), true).rollouts[0].1
+    };
     obeyed.handle_local_eviction(model(1).digest, record.number);
     assert_eq!([1, 1, 2].map(|fleet| is_ended(&mut obeyed, fleet)), [true, true, false]);
 }

@@ -3,9 +3,7 @@
 use std::path::PathBuf;
 
 use chainload_client::{
-    AnyRef, Client, DEFAULT_SOCKET, ModelRef, ShortRef,
-    labels::Condition,
-    status::{Member, Targets},
+    AnyRef, Client, DEFAULT_SOCKET, ModelRef, ShortRef, labels::Condition, status::Targets,
 };
 use chainload_store::{Store, StoreError, retrying};
 use tracing::Level;
@@ -45,18 +43,6 @@ pub fn warn_of_retirement(model: &ModelRef) {
     crate::output::note(format_args!(
         "warning: {model} is retired, and `chainload gc` will delete it; tag it to keep it"
     ));
-}
-
-/// The targets that match none of `members`, in words.
-pub fn absent<'a>(targets: &Targets, members: impl Iterator<Item = &'a Member> + Clone) -> Option<String> {
-    let domains = targets.domains.iter().filter(|&name| members.clone().all(|it| !it.is_within(name)));
-    let nodes = targets.nodes.iter().filter(|&name| members.clone().all(|it| it.node != *name));
-    let (domains, nodes) =
-        (domains.map(|it| format!("domain `{it}`")), nodes.map(|it| format!("node `{it}`")));
-    let names = domains.chain(nodes).reduce(|all, next| format!("{all}, {next}"));
-    let Some(selector) = targets.selector() else { return names };
-    let names = names.or_else(|| members.clone().next().is_none().then(|| "node".into()))?;
-    Some(format!("{names} with `{selector}`"))
 }
 
 #[derive(clap::Args)]

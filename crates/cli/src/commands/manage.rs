@@ -11,7 +11,7 @@ use chainload_client::{
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 
-use super::{AnyVersionOnNode, Form, Scope, Share, absent, scope::resolve_among};
+use super::{AnyVersionOnNode, Form, Scope, Share, scope::resolve_among};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -120,7 +120,9 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
         let cause = format!("this may have reached only part of the fleet, so repeat it later: {why}");
         return Err(Error::Refused(Refusal::new(kind, cause)).into());
     }
-    if let Some(names) = absent(targets, report.outcomes.iter().map(|(member, _)| member)) {
+    // A node that is named is insisted on.
+    let absent = report.absent.iter().filter(|it| !targets.nodes.contains(&it.node));
+    if let Some(names) = targets.unmatched(report.outcomes.iter().map(|(member, _)| member).chain(absent)) {
         bail!("the fleet has no {names} that is running; check the name");
     }
     let missed = if report.is_recorded || action == Action::EvictDryRun { 0 } else { report.absent.len() };

@@ -29,9 +29,7 @@ mod versions;
 use chainload_client::command::Action;
 
 use self::{
-    arguments::{
-        AnyVersionOnNode, Socket, StoreLocation, TargetFlags, absent, note_choice, warn_of_retirement,
-    },
+    arguments::{AnyVersionOnNode, Socket, StoreLocation, TargetFlags, note_choice, warn_of_retirement},
     form::Form,
     scope::Scope,
     share::Share,

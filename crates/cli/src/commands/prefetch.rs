@@ -11,7 +11,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 
 use self::staging::{await_staging, left, no_such_target, timed_out};
-use super::{AnyVersionOnNode, Form, Share, TargetFlags, absent, note_choice, scope::resolve_among, status};
+use super::{AnyVersionOnNode, Form, Share, TargetFlags, note_choice, scope::resolve_among, status};
 use crate::units::parse_duration;
 
 #[derive(clap::Args)]
@@ -93,7 +93,7 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
             let fleet = status::poll(&client, &rollout.targets)?;
             let unheard = fleet.silent.iter().chain(&fleet.stopped);
             match (
-                absent(&rollout.targets, fleet.nodes.iter().map(|it| &it.member).chain(unheard)),
+                rollout.targets.unmatched(fleet.nodes.iter().map(|it| &it.member).chain(unheard)),
                 fleet.registry_error,
             ) {
                 (None, _) => {}

@@ -56,7 +56,7 @@ impl Sources {
     ) -> Result<(), StoreError> {
         let Download { path, size, .. } = blob;
         let (place, sent) = (self.place(path)?, std::cell::Cell::new(0));
-        // A server that ignores `Range` sends everything, and does so again after each failure.
+        // A server that ignores `Range` sends everything, and may do so again after each failure.
         let take_if_whole = || async {
             let mut answer = self.open_in_time(path, &place, "bytes=0-0").await?;
             let (is_whole, mut seen) = (answer.status() != StatusCode::PARTIAL_CONTENT, 0);
@@ -82,7 +82,8 @@ impl Sources {
         }
         let read =
             |start| retrying(move || self.read_to_vec(path, start, SPAN_BYTES.min(size - start) as u32));
-        let mut spans = stream::iter((0..*size).step_by(SPAN_BYTES as usize)).map(read).buffered(width);
+        let mut spans =
+            stream::iter((sent.get()..*size).step_by(SPAN_BYTES as usize)).map(read).buffered(width);
         while let Some(span) = spans.try_next().await?
             && pieces.send(span).await.is_ok()
         {}

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::attendance::Attendance;
 use crate::{
-    commands::{Form, Share, absent, status},
+    commands::{Form, Share, status},
     output,
     progress::Meter,
 };
@@ -58,7 +58,7 @@ pub fn await_staging(
     if let Some(why) = &fleet.registry_error {
         bail!("the rollout goes on, but may have more targets: {why}");
     }
-    match absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+    match rollout.targets.unmatched(fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
         // A declared pool may have been scaled to nothing.
         Some(names) if rollout.declared.is_some() => output::note(no_such_target(&names)),
         Some(names) => return Err(no_such_target(&names)),

@@ -16,7 +16,7 @@ use clap::builder::BoolishValueParser;
 pub use report::some_of;
 pub use tally::Tally;
 
-use super::{Share, Socket, TargetFlags, absent};
+use super::{Share, Socket, TargetFlags};
 use crate::output;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -69,7 +69,7 @@ pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets, share: Share) -> any
     if let Some(why) = fleet.registry_error.as_ref().filter(|_| !is_local) {
         bail!("this listing is not known to be whole: {why}");
     }
-    if let Some(names) = absent(targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+    if let Some(names) = targets.unmatched(fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
         bail!("the fleet has no {names}; check the name");
     }
     let mut silent: Vec<_> = fleet.silent.iter().map(|member| member.node.clone()).collect();

@@ -47,7 +47,8 @@ fn commands_and_rollouts_reach_just_the_selected_nodes_and_name_those_that_are_a
         assert_eq!((run("evict", &["--select=pool=a,canary!=yes"])?.0, holders()), (0, vec![2]));
         assert_eq!((run("evict", &["--select=pool=a", "--domains=rack-0"])?.0, holders()), (0, vec![2]));
         let (code, said) = run("evict", &["--select=pool=b"])?;
-        assert!(code == lost_members::code_for(&said) && said.contains("node-1-1"), "{code}: {said}");
+        let expected = if said.contains("absent") { 0 } else { 74 };
+        assert!(code == expected && said.contains("node-1-1"), "{code}: {said}");
 
         assert_eq!(run("prefetch", &["--select=pool=a", "--domains=rack-1"])?.0, 0);
         let _relabelled = start(3, "pool=a")?;

@@ -295,3 +295,52 @@ fn a_node_that_freezes_straight_after_a_load_obeys_a_later_eviction_or_says_why_
             || outcome(&cluster, 0, &["status"]).unwrap().1.contains("did not see each other")
     })
 }
+
+#[test]
+fn a_node_that_got_its_label_while_it_had_no_registry_is_named_by_what_selects_it() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[3]))?;
+    let model = held_by(&cluster, &[1])?;
+    [1, 2].into_iter().try_for_each(|it| stop(&cluster, it))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    gate.shut();
+    let _relabelled = start_with(&cluster, 1, &[("--etcd", &gate.url), ("--labels", "pool=a")])?;
+    for command in [&["evict", &model.reference][..], &["evict", &model.reference, "--dry-run"], &["status"]]
+    {
+        let (code, said) = outcome(&cluster, 0, &[command, &["--select=pool=a"]].concat())?;
+        assert_eq!(code, i32::from(command == ["status"]), "{said}");
+        assert!(said.contains("node-0-1") && !said.contains("node-0-2"), "{command:?}: {said}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_that_names_no_such_node_changes_nothing() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = held_by(&cluster, &[1])?;
+    for scope in ["--nodes=node-0-1,typo", "--domains=rack-0,typo", "--select=typo=yes"] {
+        let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, scope])?;
+        assert!(code == 1 && said.contains("typo"), "{said}");
+        assert_eq!(cached(&cluster, 1, &model)["ready"], true, "{scope}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_returns_pins_before_a_waiting_reader_can_evict() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    cluster.start_agents(cluster.all())?;
+    await_keys(&cluster, "members", 2)?;
+    let [kept, other] = ["kept", "other"].map(|it| cluster.publish(it, Shape::of(40_000_000)).unwrap());
+    cluster.load_on([0, 1], &kept)?.iter().try_for_each(|it| it.served().map(drop))?;
+    stop(&cluster, 1)?;
+    wait_until("the pin is confirmed", || {
+        outcome(&cluster, 0, &["pin", &kept.reference, "--fleet"]).unwrap().0 == 0
+    })?;
+    gate.state().delay = Some(("record", std::time::Duration::from_millis(100)));
+    let reader = cluster.load_with(1, &other, &["--no-wait"])?;
+    let _returned = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    assert!(reader.served().is_err());
+    assert_eq!(cached(&cluster, 1, &kept)["pinned"], true);
+    Ok(())
+}

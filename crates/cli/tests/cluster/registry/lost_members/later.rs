@@ -17,6 +17,9 @@ fn marker(cluster: &Cluster, scope: &str) -> Result<Model> {
 #[test]
 fn a_new_label_brings_no_old_order_over_a_pin() -> Result<()> {
     let cluster = start_joined(with_etcd(&[2]))?;
+    stop(&cluster, 0)?;
+    let _first_canary = start_with(&cluster, 0, &[("--labels", "canary=yes")])?;
+    await_keys(&cluster, "members", 2)?;
     let (model, marker) = (held_by(&cluster, &[1])?, marker(&cluster, "--select=canary=yes")?);
     for verb in ["evict", "unpin"] {
         outcome(&cluster, 0, &[verb, &model.reference, "--select=canary=yes"])?;

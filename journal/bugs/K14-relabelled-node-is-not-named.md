@@ -1,0 +1,15 @@
+# K14. A fleet command does not name a node whose labels changed while it had no registry
+Status: fixed
+
+**Found by** an outside checker.
+
+**How it showed.** `evict --select pool=a` exited with 0, and left out a running node that had restarted with that label while cut off from etcd. If the only selected node was absent, the command was recorded, and exited with 1.
+
+**Cause.** Absent nodes were selected by the labels that the registry last had.
+
+**Fix.** Absent nodes that only their labels leave out are asked for them. A command whose targets are all absent succeeds, unless `--nodes` insists on one.
+A survey was tried first, but a node that has never kept a record does not know its fleet, and answers no survey.
+
+**Test.** `a_node_that_got_its_label_while_it_had_no_registry_is_named_by_what_selects_it`.
+
+**Cost.** With `--select`, a command waits 2 s for nodes that have died within ten minutes. One that was relabelled and is dead too cannot be named, and still obeys on its return.
