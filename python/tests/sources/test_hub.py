@@ -300,16 +300,13 @@ def test_an_answer_with_no_length_that_is_cut_short_fails_no_load(hub, cluster):
 
 
 def test_a_download_that_begins_whole_goes_on_in_ranges(hub: Hub, cluster: Cluster) -> None:
-    files, misses = {"weights.bin": os.urandom(9 << 20)}, iter(range(1))
+    files, misses = {"weights.bin": os.urandom(9 << 20)}, iter(range(2))
     hub.push("org/llama", files)
 
     def deliver(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
-        is_miss = next(misses, None) is not None
-        return (
-            (200, {"Connection": "close"}, files["weights.bin"][:100_000])
-            if is_miss
-            else hub.deliver(exchange)
-        )
+        if next(misses, None) is None:
+            return hub.deliver(exchange)
+        return 200, {"Connection": "close", "Content-Length": str(9 << 20)}, files["weights.bin"][: 5 << 20]
 
     with Server(deliver) as hub.cdn:
         ref = cluster.index("hf://org/llama", "--upload")

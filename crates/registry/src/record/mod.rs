@@ -4,6 +4,7 @@
 //! its number. So any two copies merge, in any order and any number of times, and an old copy undoes nothing.
 
 mod earlier;
+mod gaps;
 mod replica;
 pub(crate) mod seal;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use self::gaps::Gaps;
 pub(crate) use self::{
     earlier::{EarlierMemory, time_left},
     replica::{Memory, Replica},
@@ -46,8 +48,10 @@ pub struct Record {
     /// Hashes of the registry's addresses, as the fleet's agents have had them.
     addresses: BTreeSet<String>,
     entries: BTreeMap<String, Entry>,
-    /// An entry that is not here, and whose number is no higher, has ended and been dropped.
+    /// An entry that is not here, and whose number is no higher, has ended and been dropped, unless it lies in a gap.
     floor: u64,
+    #[serde(default)]
+    gaps: Gaps,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,16 +120,20 @@ impl Record {
     pub(crate) fn merge(&mut self, other: &Self) {
         // One that was begun apart has not ended what it never had.
         let is_apart = self.fleet.zip(other.fleet).is_some_and(|(ours, theirs)| ours != theirs);
-        let [our_floor, their_floor] = if is_apart { [0; 2] } else { [self.floor, other.floor] };
+        let has_dropped = |floor, gaps: &Gaps, number| !is_apart && number <= floor && !gaps.contain(number);
+        let gaps = Gaps::of_both([(&self.gaps, self.highest()), (&other.gaps, other.highest())]);
         self.fleet = self.fleet.into_iter().chain(other.fleet).min();
         self.addresses = self.addresses.union(&other.addresses).take(MOST_ADDRESSES).cloned().collect();
-        self.entries.retain(|key, it| it.number > their_floor || other.entries.contains_key(key));
+        self.entries.retain(|key, it| {
+            other.entries.contains_key(key) || !has_dropped(other.floor, &other.gaps, it.number)
+        });
         for (key, theirs) in &other.entries {
-            if self.entries.get(key).map_or(theirs.number > our_floor, |ours| theirs.beats(ours)) {
+            let is_new = || !has_dropped(self.floor, &self.gaps, theirs.number);
+            if self.entries.get(key).map_or_else(is_new, |ours| theirs.beats(ours)) {
                 self.entries.insert(key.clone(), theirs.clone());
             }
         }
-        self.floor = self.floor.max(other.floor);
+        (self.floor, self.gaps) = (self.floor.max(other.floor), gaps);
     }
 
     pub(crate) fn begin_edit(&self, date: Duration) -> Edit {
@@ -137,6 +145,9 @@ impl Record {
     }
 
     pub(crate) fn apply(&mut self, edit: &Edit) {
+        if !edit.is_empty() {
+            self.gaps.skip(self.highest(), edit.number);
+        }
         self.entries.extend(edit.changes.clone());
         let mut ended =
             Vec::from_iter(self.entries.values().filter(|it| it.wish.is_none()).map(|it| it.number));

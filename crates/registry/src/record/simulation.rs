@@ -197,3 +197,25 @@ fn a_record_that_was_begun_afresh_drops_nothing_of_the_real_one_however_much_it_
     new.hear(stored.as_ref().unwrap());
     assert!([old, new].iter().all(|it| json!(it.record().wishes()) == json!({"pin": 1})));
 }
+
+#[test]
+fn what_a_restore_has_lost_comes_back_however_many_entries_have_ended_since_and_only_once() {
+    let (mut witness, mut stored) = (at("etcd", None), None);
+    write(&mut witness, &mut stored, 1000, |it| it.put("ended".into(), json!(1), None));
+    let (backup, mut other) = (stored.clone(), at("etcd", saved(&witness)));
+    write(&mut witness, &mut stored, 5000, |it| it.put("lost".into(), json!(1), None));
+    let mut second_witness = at("etcd", saved(&witness));
+    stored = backup;
+    let end_much = |agent: &mut Replica, stored: &mut _, date: u64, first: &str| {
+        write(agent, stored, date, |it| it.end(first.into()));
+        for date in (date..).step_by(50).take(MOST_ENDED + 1) {
+            write(agent, stored, date, |it| it.end(date.to_string()));
+        }
+    };
+    end_much(&mut other, &mut stored, 10_000, "ended");
+    write(&mut witness, &mut stored, 50_000, |_| {});
+    assert_eq!(json!(witness.record().wishes()), json!({"lost": 1}));
+    end_much(&mut other, &mut stored, 60_000, "lost");
+    write(&mut second_witness, &mut stored, 100_000, |_| {});
+    assert_eq!(json!(stored.unwrap().wishes()), json!({}));
+}
