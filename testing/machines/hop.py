@@ -5,6 +5,7 @@ A case is a list of changes to the defaults, as in `cores=8,followers=2,encrypt=
 """
 
 import argparse
+import collections
 import contextlib
 import ctypes
 import dataclasses
@@ -30,6 +31,18 @@ FILES = 32
 SO_MAX_PACING_RATE = 47
 # Warm memory is freed so far ahead of the tiers, since relays take some of it for themselves.
 WARM_AHEAD_BYTES = 2 << 30
+KERNEL_ENTRY = re.compile(r"(?:64_sys_|^do_user_addr_|^asm_sysvec_)(\w+)")
+KERNEL_PARTS = {
+    "_copy_to_iter": "copy",
+    "_copy_from_iter": "copy",
+    "post_alloc_hook": "zero",
+    "folio_zero_user": "zero",
+    "try_to_wake_up": "wake",
+    "__schedule": "sleep",
+    # On loopback, whoever sends a packet also does the work of taking it in.
+    "net_rx_action": "rx",
+    "__tcp_transmit_skb": "tx",
+}
 
 
 @dataclasses.dataclass
@@ -63,8 +76,19 @@ def address(number: int) -> str:
     return f"127.0.0.{number + 1}"
 
 
+def on(cores: list[int]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cores))]
+
+
+def cpu_seconds(pid: int) -> float:
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 class Agent:
-    def __init__(self, binary: str, work: Path, number: int, case: Case, cores: list[int]) -> None:
+    def __init__(
+        self, binary: str, work: Path, number: int, case: Case, cores: list[int], *more: str
+    ) -> None:
         self.binary, self.home = binary, work / "nodes" / str(number)
         self.tier = work / "tiers" / str(number)
         for folder in (self.home, self.tier):
@@ -87,10 +111,10 @@ class Agent:
             "coding": case.coding,
             "encrypt": case.encrypt,
         }
-        pinned = ["taskset", "-c", ",".join(map(str, cores))]
+        pinned = on(cores)
         if case.rdma:
             pinned += ["env", f"LD_LIBRARY_PATH={work}", "CHAINLOAD_RDMA=stand-in"]
-        self.command = [*pinned, binary, "agent", *(f"--{k}={v}" for k, v in flags.items())]
+        self.command = [*pinned, binary, "agent", *(f"--{k}={v}" for k, v in flags.items()), *more]
 
     @contextlib.contextmanager
     def running(self) -> Iterator["Agent"]:
@@ -111,8 +135,7 @@ class Agent:
         return subprocess.Popen(run, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def cpu_seconds(self) -> float:
-        ticks = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds(self.pid)
 
     def count(self, name: str) -> float:
         with contextlib.closing(http.client.HTTPConnection(self.metrics)) as connection:
@@ -180,7 +203,7 @@ def warm_memory(work: Path, size: int) -> Iterator[None]:
 def sampled(agents: list[Agent], samples: Path) -> Iterator[None]:
     pids = ",".join(str(agent.pid) for agent in agents)
     with subprocess.Popen(
-        ["perf", "record", "-qN", "-ecpu-clock", "-F499", f"-p{pids}", "-o", samples]
+        ["perf", "record", "-qNg", "-ecpu-clock", "-F999", f"-p{pids}", "-o", samples]
     ) as perf:
         time.sleep(1)
         try:
@@ -190,13 +213,22 @@ def sampled(agents: list[Agent], samples: Path) -> Iterator[None]:
 
 
 def costliest(samples: Path, count: int, cost: float) -> str:
-    report = ["perf", "report", "-q", "--stdio", "--sort=comm,sym", "-i", str(samples)]
-    lines = subprocess.check_output(report, text=True, stderr=subprocess.DEVNULL).strip().splitlines()
-    rows = (line.split(maxsplit=3) for line in lines[:count])
-    return " ".join(
-        f"{thread[:3]}:{name.split('  ')[0].split('::')[-1][:20]}={float(share[:-1]) * cost * 10:.0f}"
-        for share, thread, _, name in rows
-    )
+    script = ["perf", "script", "--fields=comm,ip,sym", "-i", str(samples)]
+    stacks = subprocess.check_output(script, text=True, stderr=subprocess.DEVNULL).strip().split("\n\n")
+    tasks = collections.Counter(map(task_of, stacks)).most_common(count)
+    return " ".join(f"{task}={seen / len(stacks) * cost * 1000:.0f}" for task, seen in tasks)
+
+
+def task_of(stack: str) -> str:
+    """A sample's thread and function, or in the kernel its system call and which part of that."""
+    thread, *lines = stack.strip().splitlines()
+    frames = [line.split(maxsplit=1) for line in lines] or [["0", "?"]]
+    kernel = [name for place, name in frames if place.startswith("ffff")]
+    if not kernel:
+        return f"{thread[:3]}:{frames[0][1].split('::')[-1][:20]}"
+    entries = (found[1] for name in reversed(kernel) if (found := KERNEL_ENTRY.search(name)))
+    parts = (f".{KERNEL_PARTS[name]}" for name in kernel if name in KERNEL_PARTS)
+    return f"{thread[:3]}:{next(entries, 'kernel')}{next(parts, '')}"
 
 
 def limit_flows(agent: Agent, mbit: int) -> None:

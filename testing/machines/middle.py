@@ -3,17 +3,24 @@
 A holder, the middle and a follower run in private namespaces, on loopback. The middle has cores of its own,
 and its neighbours have the rest. If those are too few, all three share the cores, and do two servers' work.
 The holder's path to the follower is slow, so that any release sends the model through the middle.
+
+With `--neighbours cheap`, one process replays the holder's answers and discards the middle's, which leaves
+the machine's memory to the middle. Build it first, and compare with bare_relay.py:
+
+    cargo build --release -p chainload -p chainload-transport --bins --example neighbours
 """
 
 import argparse
 import contextlib
 import dataclasses
+import itertools
 import os
 import shutil
 import statistics
 import subprocess
 import time
 from pathlib import Path
+from subprocess import PIPE
 
 import hop
 
@@ -35,10 +42,10 @@ class Result:
     neighbours_cpu_s_per_gb: list[float]
 
     def __str__(self) -> str:
-        holder, follower = self.neighbours_cpu_s_per_gb
+        others = " and ".join(f"{cost:.2f}" for cost in self.neighbours_cpu_s_per_gb)
         return (
             f"{self.gb_per_s:5.1f} GB/s, {self.cpu_s_per_gb:.2f} CPU-s/GB, {self.forwarded:4.0%} forwarded"
-            f" of {self.sent:4.0%} sent, {self.own_mb:3} MB (holder {holder:.2f}, follower {follower:.2f})"
+            f" of {self.sent:4.0%} sent, {self.own_mb:3} MB (neighbours {others})"
         )
 
 
@@ -63,29 +70,80 @@ def share_out(count: int) -> list[list[int]]:
     return [rest, own, rest] if len(rest) >= count else [cores, own, cores]
 
 
-def measure(binary: str, work: Path, case: hop.Case, ref: str) -> Result:
-    agents = [hop.Agent(binary, work, at, case, cores) for at, cores in enumerate(share_out(case.cores))]
-    holder, middle, follower = agents
-    size = case.mb * 10**6
-    with contextlib.ExitStack() as stack:
+class Agents:
+    """A holder and a follower that do all that they would in a fleet."""
+
+    def __init__(
+        self, binary: str, work: Path, case: hop.Case, ref: str, stack: contextlib.ExitStack
+    ) -> None:
+        cores = share_out(case.cores)
+        holder, follower = (hop.Agent(binary, work, at, case, cores[at]) for at in (HOLDER, FOLLOWER))
         hop.load_all([stack.enter_context(holder.running())], ref)
-        # Any sooner, and they would help it to read storage.
-        for agent in (middle, follower):
-            stack.enter_context(agent.running())
+        # Any sooner, and it would help the holder to read storage.
+        self.followers = [stack.enter_context(follower.running())]
+        self.pids = [holder.pid, follower.pid]
+
+    def finish(self) -> None:
+        pass
+
+
+class StandIn:
+    """A holder whose bulk streams are answered by `neighbours`, which is also the follower."""
+
+    def __init__(
+        self, binary: str, work: Path, case: hop.Case, ref: str, stack: contextlib.ExitStack
+    ) -> None:
+        cores = share_out(case.cores)[HOLDER]
+        real, middle = (f"{hop.address(at)}:{hop.PORT}" for at in (HOLDER, MIDDLE))
+        advertised = f"{hop.address(HOLDER)}:{hop.PORT + 2}"
+        holder = hop.Agent(binary, work, HOLDER, case, cores, f"--advertise={advertised}")
+        hop.load_all([stack.enter_context(holder.running())], ref)
+        (recordings := work / "disk" / "recordings").mkdir()
+        stack.callback(shutil.rmtree, recordings)
+        command = [*hop.on(cores), f"{Path(binary).parent}/examples/neighbours", advertised, real, middle]
+        command += [ref.partition("@")[2], str(work / "secret"), str(recordings)]
+        self.process = stack.enter_context(subprocess.Popen(command, stdin=PIPE, stdout=PIPE))
+        stack.callback(self.process.kill)
+        self.read_line()
+        self.followers: list[hop.Agent] = []
+        self.pids = [self.process.pid]
+
+    def finish(self) -> None:
+        assert self.process.stdin
+        self.process.stdin.close()
+        self.read_line()
+
+    def read_line(self) -> None:
+        if not (self.process.stdout and self.process.stdout.readline()):
+            raise RuntimeError("the neighbours have failed")
+
+
+NEIGHBOURS: dict[str, type[Agents | StandIn]] = {"real": Agents, "cheap": StandIn}
+
+
+def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Result:
+    middle, size = hop.Agent(binary, work, MIDDLE, case, share_out(case.cores)[MIDDLE]), case.mb * 10**6
+    with contextlib.ExitStack() as stack:
+        neighbours = NEIGHBOURS[kind](binary, work, case, ref, stack)
+        loaders = [stack.enter_context(middle.running()), *neighbours.followers]
+        pids = [middle.pid, *neighbours.pids]
         time.sleep(1)
         sampling = hop.sampled([middle], work / "samples") if case.account else contextlib.nullcontext()
-        with sampling, hop.warm_memory(work, 2 * size):
-            began, before = time.monotonic(), [agent.cpu_seconds() for agent in agents]
-            folders = hop.load_all([middle, follower], ref, HEAD_START_S)
+        with sampling, hop.warm_memory(work, len(loaders) * size):
+            began, before = time.monotonic(), [hop.cpu_seconds(pid) for pid in pids]
+            folders = hop.load_all(loaders, ref, HEAD_START_S)
+            neighbours.finish()
             took = time.monotonic() - began
-            costs = [(it.cpu_seconds() - was) / size * 1e9 for it, was in zip(agents, before, strict=True)]
+            cost, *others = (
+                (hop.cpu_seconds(it) - was) / size * 1e9 for it, was in zip(pids, before, strict=True)
+            )
         sent, forwarded = (middle.count(name) / size for name in ("sent_bytes", "forwarded_bytes"))
         own_mb = middle.own_mb()
         hop.compare(work, ref, folders)
     shutil.rmtree(work / "nodes")
     if case.account:
-        print(hop.costliest(work / "samples", case.account, costs[MIDDLE]))
-    return Result(size / 1e9 / took, costs[MIDDLE], sent, forwarded, own_mb, costs[::2])
+        print(hop.costliest(work / "samples", case.account, cost))
+    return Result(size / 1e9 / took, cost, sent, forwarded, own_mb, others)
 
 
 def main() -> None:
@@ -93,6 +151,7 @@ def main() -> None:
     parser.add_argument("binaries", nargs="+", type=os.path.abspath, help="run in turn; the first publishes")
     parser.add_argument("--cores", nargs="+", type=int, default=[8], help="the middle's")
     parser.add_argument("--weights", nargs="+", choices=["bf16", "fp8", "random"], default=["bf16", "random"])
+    parser.add_argument("--neighbours", nargs="+", choices=NEIGHBOURS, default=["real"])
     parser.add_argument("--mb", type=int, default=4000, help="the run needs six times as much memory")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--encrypt", choices=["true", "false"], default="true")
@@ -100,16 +159,20 @@ def main() -> None:
         "--account", type=int, default=0, help="list the middle's costliest functions, by perf"
     )
     args, work = hop.enter(parser)
+    if "cheap" in args.neighbours and (args.weights, args.encrypt) != (["random"], "true"):
+        parser.error("cheap neighbours need encryption, and --weights random")
     slow_the_side_path()
     for weights in args.weights:
         case = hop.Case(weights=weights, mb=args.mb, encrypt=args.encrypt, account=args.account)
         ref = hop.publish(args.binaries[0], work / "store", weights, case)
-        for case.cores in args.cores:
+        for kind, case.cores in itertools.product(args.neighbours, args.cores):
             results: dict[str, list[Result]] = {binary: [] for binary in args.binaries}
             for binary in args.binaries * args.runs:
                 load = os.getloadavg()[0]
-                results[binary].append(result := measure(binary, work, case, ref))
-                print(f"{result}: {weights}, {case.cores} cores, load {load:.0f}, {binary}", flush=True)
+                results[binary].append(result := measure(binary, work, case, ref, kind))
+                print(
+                    f"{result}: {weights}, {kind}, {case.cores} cores, load {load:.0f}, {binary}", flush=True
+                )
             for binary, runs in results.items() if args.runs > 1 else []:
                 rate = statistics.median(run.gb_per_s for run in runs)
                 cost = statistics.median(run.cpu_s_per_gb for run in runs)
