@@ -6,10 +6,7 @@ use std::arch::{asm, x86_64::*};
 
 use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES};
 
-use crate::{
-    Kernel,
-    rounds::{Line, Simd},
-};
+use crate::{Kernel, copying::Line, rounds::Simd};
 
 #[derive(Clone, Copy)]
 pub struct Avx2(());

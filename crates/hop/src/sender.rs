@@ -6,6 +6,7 @@ use chainload_cache::Extent;
 use chainload_codec::{BLOCK_BYTES, Effort, room_to_encode};
 use chainload_wire::{Connection, Throttle};
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_tcp_cork;
 use tokio::io::AsyncWriteExt;
 
 use crate::{
@@ -90,6 +91,24 @@ impl Sender {
 
     /// Answers a request on a chunk stream, with what was `kept` of the chunk if that will do. `is_parcel` says how the stream takes its answers.
     pub async fn answer(
+        &self,
+        (connection, is_parcel): (&mut Connection, bool),
+        content: Content<'_>,
+        wanted: Option<Effort>,
+        kept: Option<Coding>,
+    ) -> io::Result<Answered> {
+        // Otherwise each acknowledgement, and the end of each write, sends off a packet that is not yet full.
+        let is_long = Raw::new(content, false).len().min(self.write_bytes) >= PIECE_BYTES;
+        if !is_long || !connection.has_long_stride() {
+            return self.write_answer((connection, is_parcel), content, wanted, kept).await;
+        }
+        set_tcp_cork(connection.tcp(), true)?;
+        let answered = self.write_answer((connection, is_parcel), content, wanted, kept).await?;
+        set_tcp_cork(connection.tcp(), false)?;
+        Ok(answered)
+    }
+
+    async fn write_answer(
         &self,
         (connection, is_parcel): (&mut Connection, bool),
         content: Content<'_>,

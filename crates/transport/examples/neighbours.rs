@@ -24,9 +24,11 @@ use chainload_transport::{
     Tcp,
     protocol::{Hello, MAX_MESSAGE_BYTES, RECEIPT, Request},
 };
-use chainload_wire::{Connection, Dialer, Listener, OffTheWire, Room, Sealed, Secret, Security, frame};
+use chainload_wire::{
+    Connection, Copying, Dialer, Listener, OffTheWire, Room, Sealed, Secret, Security, frame,
+};
 use futures::FutureExt;
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{RecvFlags, recv, sockopt::set_tcp_cork};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
     sync::mpsc,
@@ -60,9 +62,12 @@ struct Recording {
 struct Records(Vec<u8>);
 
 impl Room for Records {
-    fn put(&mut self, _: usize, record: OffTheWire) -> bool {
-        self.0.extend_from_slice(record.bytes());
-        true
+    fn capacity(&self) -> usize {
+        self.0.len()
+    }
+
+    fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a> {
+        records.copy_to(&mut self.0[offset..])
     }
 }
 
@@ -207,12 +212,13 @@ impl Scene {
     async fn fetch(&self, stream: &mut Connection, id: ChunkId) -> io::Result<(Vec<u8>, Sealed)> {
         let (chunk, (mut reader, mut writer)) = (self.manifest.chunk(id), stream.split());
         say(&mut writer, request(id)).await?;
-        reader.expect_parcel(Some(Records(Vec::new())))?;
+        reader.expect_parcel(Some(Records(vec![0; chunk.len as usize * 9 / 8 + 4096])))?;
         assert_eq!(reader.read_u32().await?, 0, "chunk {id} came coded");
         let mut bytes = vec![0; chunk.len as usize];
         reader.read_exact(&mut bytes).await?;
         assert!(Digest::of(&bytes) == chunk.hash, "chunk {id} is wrong");
-        let (Records(records), sealed) = reader.end_parcel()?.expect("there is room for any");
+        let (Records(mut records), sealed) = reader.end_parcel()?.expect("it has room");
+        records.truncate(sealed.len);
         say(&mut writer, RECEIPT).await.map(|()| (records, sealed))
     }
 }
@@ -238,7 +244,9 @@ async fn replay(
         }
         if let Some(chunk) = waiting.pop_front() {
             let Recording { sealed, file, offset } = &recordings[chunk as usize];
+            set_tcp_cork(middle.tcp(), true)?;
             middle.announce(sealed).await?.send_file(file, *offset, sealed.len).await?;
+            set_tcp_cork(middle.tcp(), false)?;
             sent.push_back(chunk);
         }
     }

@@ -93,7 +93,10 @@ impl Job {
                         (self.slot, self.outcome) = (None, Outcome::Corrupt);
                         return Err(error);
                     }
-                    count => slot.advance(count?),
+                    count => {
+                        let count = count?;
+                        slot.advance_while(count, from.keep(count))
+                    }
                 },
                 Err(error) => Err(error),
             };
