@@ -31,7 +31,7 @@ FILES = 32
 SO_MAX_PACING_RATE = 47
 # Warm memory is freed so far ahead of the tiers, since relays take some of it for themselves.
 WARM_AHEAD_BYTES = 2 << 30
-KERNEL_ENTRY = re.compile(r"(?:64_sys_|^do_user_addr_|^asm_sysvec_)(\w+)")
+KERNEL_ENTRY = re.compile(r"(?:64_sys_|^asm_exc_page_|^asm_sysvec_)(\w+)")
 KERNEL_PARTS = {
     "_copy_to_iter": "copy",
     "_copy_from_iter": "copy",

@@ -7,7 +7,7 @@ The holder's path to the follower is slow, so that any release sends the model t
 With `--neighbours cheap`, one process replays the holder's answers and discards the middle's, which leaves
 the machine's memory to the middle. Build it first, and compare with bare_relay.py:
 
-    cargo build --release -p chainload -p chainload-transport --bins --example neighbours
+    cargo build --release -p chainload-transport --example neighbours
 """
 
 import argparse
@@ -18,7 +18,9 @@ import os
 import shutil
 import statistics
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from subprocess import PIPE
 
@@ -34,6 +36,8 @@ HEAD_START_S = 0.005
 @dataclasses.dataclass
 class Result:
     gb_per_s: float
+    # From a tenth of the load to nine tenths, which is what a far larger model would get.
+    steady_gb_per_s: float
     cpu_s_per_gb: float
     # Shares of the model: what the middle sent, and what it sent as it came.
     sent: float
@@ -44,8 +48,9 @@ class Result:
     def __str__(self) -> str:
         others = " and ".join(f"{cost:.2f}" for cost in self.neighbours_cpu_s_per_gb)
         return (
-            f"{self.gb_per_s:5.1f} GB/s, {self.cpu_s_per_gb:.2f} CPU-s/GB, {self.forwarded:4.0%} forwarded"
-            f" of {self.sent:4.0%} sent, {self.own_mb:3} MB (neighbours {others})"
+            f"{self.gb_per_s:5.1f} GB/s ({self.steady_gb_per_s:.1f} steady),"
+            f" {self.cpu_s_per_gb:.2f} CPU-s/GB, {self.forwarded:4.0%} forwarded of {self.sent:4.0%} sent,"
+            f" {self.own_mb:3} MB (neighbours {others})"
         )
 
 
@@ -121,6 +126,17 @@ class StandIn:
 NEIGHBOURS: dict[str, type[Agents | StandIn]] = {"real": Agents, "cheap": StandIn}
 
 
+def steady_rate(tiers: Path, size: int, has_ended: threading.Event) -> float:
+    """Bytes a second, by how the tiers grow."""
+    before, marks = shutil.disk_usage(tiers).used, []
+    for share in (0.1, 0.9):
+        while (used := shutil.disk_usage(tiers).used) < before + share * size:
+            if has_ended.wait(0.002):
+                return 0
+        marks.append((used, time.monotonic()))
+    return (marks[1][0] - marks[0][0]) / (marks[1][1] - marks[0][1])
+
+
 def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Result:
     middle, size = hop.Agent(binary, work, MIDDLE, case, share_out(case.cores)[MIDDLE]), case.mb * 10**6
     with contextlib.ExitStack() as stack:
@@ -130,6 +146,9 @@ def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Res
         time.sleep(1)
         sampling = hop.sampled([middle], work / "samples") if case.account else contextlib.nullcontext()
         with sampling, hop.warm_memory(work, len(loaders) * size):
+            watcher, has_ended = stack.enter_context(ThreadPoolExecutor()), threading.Event()
+            stack.callback(has_ended.set)
+            steady = watcher.submit(steady_rate, work / "tiers", len(loaders) * size, has_ended)
             began, before = time.monotonic(), [hop.cpu_seconds(pid) for pid in pids]
             folders = hop.load_all(loaders, ref, HEAD_START_S)
             neighbours.finish()
@@ -143,7 +162,9 @@ def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Res
     shutil.rmtree(work / "nodes")
     if case.account:
         print(hop.costliest(work / "samples", case.account, cost))
-    return Result(size / 1e9 / took, cost, sent, forwarded, own_mb, others)
+    return Result(
+        size / 1e9 / took, steady.result() / 1e9 / len(loaders), cost, sent, forwarded, own_mb, others
+    )
 
 
 def main() -> None:
