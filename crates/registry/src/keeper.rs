@@ -140,9 +140,8 @@ impl Keeper {
             }
             let text = seal::close(&record, &stored.text, &self.security);
             let [bytes, before] = [&text, &stored.text].map(|it| it.lines().next().map_or(0, str::len));
-            if bytes >= seal::MAX_BYTES
-                || bytes > before.max(seal::MAX_BYTES - SPARE_BYTES) && !edit.is_empty()
-            {
+            let spare = if edit.is_a_remedy { SPARE_BYTES / 2 } else { SPARE_BYTES };
+            if bytes >= seal::MAX_BYTES || bytes > before.max(seal::MAX_BYTES - spare) && !edit.is_empty() {
                 let cause = "the fleet's record has no room; end some rollouts or pins, or name domains instead of nodes";
                 return Err(RegistryError::Invalid(cause.into()));
             }

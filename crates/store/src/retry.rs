@@ -16,6 +16,8 @@ const RETRIES: u32 = 6;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The hub counts requests in windows of five minutes.
 const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(600);
+/// A job's requests share a limit, so one of them may be turned away many times while the job gets on.
+const RATE_LIMIT_PATIENCE: Duration = Duration::from_secs(60);
 /// Anything smaller takes a single read, and costs nothing to begin again.
 const LONG_JOB_BYTES: u64 = 8 << 20;
 /// Time for a bucket to scale up, or a filer to fail over.
@@ -60,6 +62,7 @@ where
             Some(_) if waited < BEFORE_A_WARNING => {}
             Some(pace) if waited < LONG_JOB_PATIENCE => pace.warn(&error, LONG_JOB_PATIENCE - waited),
             _ if retries < RETRIES => {}
+            _ if waited < RATE_LIMIT_PATIENCE && matches!(error, StoreError::RateLimited { .. }) => {}
             _ => return Err(error),
         }
         match error {
@@ -146,6 +149,16 @@ mod tests {
         };
         let outcome = Job::of(bytes).run(try_join_all((0..64).map(|_| retrying(read)))).await;
         (outcome.is_ok(), began.elapsed().as_secs(), most.map(Cell::into_inner))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_job_waits_out_many_short_rate_limits_but_not_for_ever() {
+        for (seconds, is_ok) in [(45, true), (999, false)] {
+            let began = Instant::now();
+            let limit = || StoreError::RateLimited { host: "hub".into(), wait: Duration::from_secs(1) };
+            let read = || async { if began.elapsed().as_secs() < seconds { Err(limit()) } else { Ok(()) } };
+            assert_eq!(retrying(read).await.is_ok(), is_ok);
+        }
     }
 
     #[tokio::test(start_paused = true)]

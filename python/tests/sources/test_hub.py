@@ -313,6 +313,19 @@ def test_a_download_that_begins_whole_goes_on_in_ranges(hub: Hub, cluster: Clust
     assert load(cluster.add_agent(), ref) == files
 
 
+def test_a_repository_whose_description_takes_many_megabytes_is_listed(hub: Hub, cluster: Cluster) -> None:
+    files, cards = checkpoint(), {"cardData": "x" * (26 << 20)}
+    hub.push("org/llama", files)
+
+    def answer(exchange: Exchange) -> tuple[int, dict[str, str], object]:
+        status, headers, body = hub.answer(exchange)
+        return status, headers, body | cards if "/revision/" in exchange.path else body
+
+    with Server(answer) as hub.site, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HF_ENDPOINT", hub.site.url)
+        assert load(cluster.add_agent(), cluster.index("hf://org/llama")) == files
+
+
 def test_a_copy_in_the_store_rescues_a_load_that_waits_for_the_hub(hub, cluster):
     files = checkpoint()
     hub.push("org/llama", files)

@@ -28,8 +28,8 @@ from checks import (
     size,
 )
 from checks import agents_log_in as agents_log_in
-from conftest import wait_until
-from server import Server
+from conftest import Cluster, wait_until
+from server import Exchange, Server
 
 import chainload
 
@@ -158,6 +158,24 @@ def test_files_inside_uncompressed_archives_are_read_in_place(registry, cluster)
     assert ref == in_store
     assert load(cluster.add_agent(), ref) == files
     assert registry.served_bytes() > 1.9 * size(files)
+
+
+def test_an_outage_while_an_archive_is_indexed_is_waited_out(registry: Registry, cluster: Cluster) -> None:
+    files, outage = checkpoint(20_000_000), list[float]()
+    registry.push_layers([(f"{MODELPACK}.tar", {}, archive(files))])
+
+    def forward(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        asked = {name: exchange.headers[name] for name in ["Accept", "Range"] if name in exchange.headers}
+        if not asked.get("Range", "bytes=0-").startswith("bytes=0-"):
+            outage.append(exchange.at)
+            if exchange.at < outage[0] + 8:
+                return 503, {}, b""
+        request = urllib.request.Request(f"http://{registry.host}{exchange.path}", headers=asked)
+        with urllib.request.urlopen(request) as answer:
+            return answer.status, {}, answer.read()
+
+    with Server(forward) as front:
+        assert load(cluster.add_agent(), cluster.index(f"oci://{front.host}/models/llama:v1")) == files
 
 
 def test_what_cannot_be_served_exactly_is_refused(registry, cluster):

@@ -31,6 +31,7 @@ use super::{
 use crate::{
     history::CopiedUses,
     report::{Detail, Reporter},
+    wanted::Wanted,
 };
 
 /// An answer may queue behind chunks on a full link.
@@ -69,7 +70,7 @@ impl Surveyor {
         self.survey_except(targets, detail, &[]).await
     }
 
-    /// Our own answer includes the uses that the registry knows of.
+    /// Our own answer includes the uses and pins that the registry knows of.
     pub async fn survey_uses(&self, versions: Vec<(Digest, f64)>, except: &[SocketAddr]) -> FleetStatus {
         let (everyone, detail) = (Targets::default(), Detail::Uses(versions.clone()));
         let survey = self.survey_except(&everyone, &detail, except);
@@ -77,7 +78,8 @@ impl Surveyor {
         let own = status.nodes.iter_mut().find(|it| it.member == self.me).and_then(|it| it.history.as_mut());
         match (copied, own) {
             (Ok((used, seconds)), Some(own)) => {
-                own.used.extend(used);
+                let wanted = Wanted::of(&self.registry.known_wishes());
+                own.used.extend(versions.iter().map(|it| it.0).filter(|&it| wanted.pins(it)).chain(used));
                 status.uses_kept_seconds = self.registry.is_shared().then_some(seconds);
             }
             (copied, _) => {

@@ -326,12 +326,11 @@ impl Done {
                 verb => {
                     pin = duty(if verb == Verb::Pin { Action::Pin } else { Action::Unpin });
                     is_pinned = if me.trusts_the_record { verb == Verb::Pin } else { is_pinned };
-                    eviction.take_if(|_| is_pinned).inspect(|it| self.conclude(it.number, false));
                 }
             }
         }
-        // One that was overtaken must not come back when the later rollout ends.
-        eviction.take_if(|it| it.number < rollout).inspect(|it| self.conclude(it.number, false));
+        // One that was overtaken must not come back when the later pin or rollout ends.
+        eviction.take_if(|it| is_pinned || it.number < rollout).inspect(|it| self.conclude(it.number, false));
         self.missed = eviction
             .iter()
             .chain(pin.iter().filter(|it| it.number == self.missed))

@@ -70,6 +70,12 @@ impl Wanted {
         let rollouts = rollouts.into_iter().map(|it| tags::follow(it, wishes)).collect();
         Self { rollouts, orders, forgotten: Forgotten::of(wishes) }
     }
+
+    /// Whether a fleet command's pin of it stands, be its nodes there or not.
+    pub fn pins(&self, digest: Digest) -> bool {
+        let orders = self.orders.iter().filter(|it| it.model.digest == digest && it.local_to.is_none());
+        orders.clone().any(|it| it.stands(orders.clone()))
+    }
 }
 
 /// Every change of the record goes through this, so that spent orders never keep one out.

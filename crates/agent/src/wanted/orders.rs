@@ -98,6 +98,13 @@ impl Order {
         Self { verb, model: model.clone(), targets: targets.clone(), number, declared_on, local_to, key }
     }
 
+    /// Whether it is a pin that some node must still have, beside these orders for its version.
+    pub(super) fn stands<'a>(&self, others: impl Iterator<Item = &'a Self>) -> bool {
+        let ends = |it: &&Self| it.verb == Verb::Pin || it.verb == Verb::Unpin && it.declared_on.is_empty();
+        self.verb == Verb::Pin
+            && !others.filter(ends).any(|it| it.number > self.number && it.reaches(&self.targets))
+    }
+
     /// Whether every node that is one of these `targets` takes it up.
     fn reaches(&self, targets: &Targets) -> bool {
         fn has_all<T: Ord>(all: &[T], some: &[T]) -> bool {
@@ -124,6 +131,10 @@ pub fn order(edit: &mut Edit, verb: Verb, model: &ModelRef, targets: &Targets) -
         (&old.model, &old.declared_on) == (model, &new.declared_on) && new.reaches(&old.targets)
     };
     earlier.take_while(|it| it.verb == verb).filter(is_repeated).for_each(|old| edit.end(old.key.clone()));
+    edit.is_a_remedy = match verb {
+        Verb::Unpin => orders.iter().any(|it| it.verb == Verb::Pin && it.model.digest == model.digest),
+        _ => verb == Verb::Cancel && rollouts.iter().any(|it| it.model == *model),
+    };
     if verb == Verb::Cancel {
         end_rollouts(edit, |old| old.model == *model);
     }
@@ -154,12 +165,7 @@ pub fn make_room(edit: &mut Edit) {
     orders.iter().for_each(|it| by_version.entry(it.model.digest).or_default().push(it));
     for order in &orders {
         let others = &by_version[&order.model.digest];
-        let stands = |pin: &Order| {
-            let ends =
-                |it: &&&Order| it.verb == Verb::Pin || it.verb == Verb::Unpin && it.declared_on.is_empty();
-            pin.verb == Verb::Pin
-                && !others.iter().filter(ends).any(|it| it.number > pin.number && it.reaches(&pin.targets))
-        };
+        let stands = |pin: &Order| pin.stands(others.iter().copied());
         let repeats = |it: &&Order| {
             (it.verb, &it.model) == (order.verb, &order.model)
                 && it.number > order.number

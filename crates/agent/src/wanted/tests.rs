@@ -280,6 +280,18 @@ fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
 }
 
 #[test]
+fn a_missed_eviction_holds_if_a_later_pin_has_been_undone() {
+    let mut record = Record::default();
+    let mut node = Machine::with([0, 1], &mut record);
+    for version in [0, 1] {
+        [Verb::Evict, Verb::Pin].into_iter().for_each(|it| record.order(it, version, 0));
+    }
+    record.order(Verb::Unpin, 0, 0);
+    node.catch_up(&mut record, None);
+    assert_eq!((node.cached, node.pinned), ([1].into(), [1].into()));
+}
+
+#[test]
 fn local_pins_and_unpins_do_not_crowd_each_other_out() {
     for (many, last) in [(Verb::Pin, Verb::Unpin), (Verb::Unpin, Verb::Pin)] {
         let mut record = Record::default();

@@ -71,12 +71,14 @@ pub struct Edit {
     pub number: u64,
     /// As they were before it.
     pub wishes: Wishes,
+    /// It ends something, and so is taken even by a record that is full.
+    pub is_a_remedy: bool,
     changes: BTreeMap<String, Entry>,
 }
 
 impl Edit {
     pub fn new(number: u64, wishes: Wishes) -> Self {
-        Self { number, wishes, changes: BTreeMap::new() }
+        Self { number, wishes, is_a_remedy: false, changes: BTreeMap::new() }
     }
 
     /// The wishes as they are after it.

@@ -25,8 +25,8 @@ const SILENCE: Duration = Duration::from_secs(20);
 /// Whoever publishes chooses them.
 const MAX_HOSTS: usize = 256;
 const MAX_REDIRECTS: usize = 10;
-/// An OCI manifest may be 4 MiB, and a page of the hub's listing is smaller.
-const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+/// The hub names all of a repository's files in one, and a version may have 262,144.
+const MAX_DOCUMENT_BYTES: usize = 64 << 20;
 /// For a rate limit that does not say how long it lasts.
 const DEFAULT_HOLD: Duration = Duration::from_secs(5);
 /// One request an hour offends nobody, and finds out if a limit was lifted early.

@@ -218,6 +218,32 @@ fn large_rollouts_are_refused_in_time_and_shut_no_agent_out() -> Result<()> {
 }
 
 #[test]
+fn a_record_with_no_byte_to_spare_still_takes_an_unpin() -> Result<()> {
+    let cluster = Cluster::start(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    printed(&cluster, 0, &["pin", &model.reference, "--fleet"])?;
+    // One declaration fills it, since the next takes its place.
+    let file = cluster.store_dir().join("filler.toml");
+    let fits = |bytes: usize| {
+        let nodes = (0..bytes).step_by(1000).map(|at| format!("{at:07}{}", "n".repeat(993.min(bytes - at))));
+        std::fs::write(
+            &file,
+            format!("[[models]]\nmodel = {:?}\nnodes = {}", model.reference, json!(Vec::from_iter(nodes))),
+        )
+        .unwrap();
+        let (code, said) = outcome(&cluster, 0, &["apply", file.to_str().unwrap(), "--detach"]).unwrap();
+        assert!(code == 0 || said.contains("no room"), "{said}");
+        code == 0
+    };
+    let most = (4..15)
+        .rev()
+        .fold(975_000, |bytes, step| if fits(bytes + (1 << step)) { bytes + (1 << step) } else { bytes });
+    assert!(most > 975_000 && !fits(most + 32));
+    printed(&cluster, 0, &["unpin", &model.reference, "--fleet"]).map(drop)
+}
+
+#[test]
 fn nor_does_one_that_is_smaller_than_the_tiers_but_cannot_be_placed() -> Result<()> {
     let tiers = chainload_lab::Tiers { accel: 2_000_000, ram: 2_000_000, disk: 0 };
     let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Selection, StoreError, blocking,
-    retry::retrying,
+    retry::{Job, retrying},
     source::{
         Sources,
         listing::{BlobFile, Glimpse},
@@ -43,7 +43,16 @@ pub async fn list(
     let runtime = Handle::current();
     blocking(move || {
         let (ahead, glimpses) = Default::default();
-        let mut blob = RemoteFile { runtime, sources, path: &path, size, position: 0, ahead, glimpses };
+        let mut blob = RemoteFile {
+            runtime,
+            job: Job::of(size),
+            sources,
+            path: &path,
+            size,
+            position: 0,
+            ahead,
+            glimpses,
+        };
         let members = members(&mut blob, &selection).map_err(|error| match error.downcast() {
             Ok(error) => error,
             Err(cause) => StoreError::Invalid(format!("cannot index the archive {path}: {cause}")),
@@ -144,6 +153,7 @@ fn check_is_plain(entry: &Entry) -> Result<(), &'static str> {
 /// For a blocking thread only.
 struct RemoteFile<'a> {
     runtime: Handle,
+    job: Job,
     sources: Sources,
     path: &'a str,
     size: u64,
@@ -157,7 +167,7 @@ impl Read for RemoteFile<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.ahead.position() >= self.ahead.get_ref().len() as u64 {
             let len = self.size.saturating_sub(self.position).min(READ_AHEAD_BYTES) as u32;
-            let read = retrying(|| self.sources.read_to_vec(self.path, self.position, len));
+            let read = self.job.run(retrying(|| self.sources.read_to_vec(self.path, self.position, len)));
             self.ahead = io::Cursor::new(self.runtime.block_on(read).map_err(io::Error::other)?);
             self.glimpses.push(Glimpse::of(self.position, self.ahead.get_ref()));
         }

@@ -344,3 +344,26 @@ fn a_node_that_returns_pins_before_a_waiting_reader_can_evict() -> Result<()> {
     assert_eq!(cached(&cluster, 1, &kept)["pinned"], true);
     Ok(())
 }
+
+#[test]
+fn gc_keeps_what_a_fleet_pin_names_though_no_node_has_that_pin() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = held_by(&cluster, &[0])?;
+    // No node has this pin, so only the record knows of it.
+    let pinned = cluster.publish("pinned", Shape::of(1000))?;
+    cluster.load(0, &pinned)?.served()?;
+    printed(&cluster, 0, &["pin", &pinned.reference, "--fleet", "--at-least=50%"])?;
+    printed(&cluster, 0, &["unpin", &pinned.reference, "--nodes=node-0-0"])?;
+    let store = format!("--store={}", cluster.store_dir().display());
+    let is_dropped = |model: &Model| {
+        let (_, said) = outcome(&cluster, 0, &["gc", &store, "--keep=0", "--grace=0", "--dry-run"]).unwrap();
+        said.lines().any(|it| it.contains(&model.reference[..18]) && it.contains("retire"))
+    };
+    wait_until("what is idle would go", || is_dropped(&model))?;
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 3 {
+        assert!(!is_dropped(&pinned));
+    }
+    printed(&cluster, 0, &["unpin", &pinned.reference, "--fleet"])?;
+    wait_until("it would go once it is unpinned", || is_dropped(&pinned))
+}
