@@ -9,9 +9,9 @@ use chainload_client::{
     AnyRef, Refusal, RefusalKind,
     status::{Declaration, Rollout},
 };
-use chainload_registry::Wishes;
+use chainload_registry::{Edit, Wishes};
 use futures::{StreamExt, stream};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tracing::{info, warn};
 
 use super::Rollouts;
@@ -25,6 +25,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_secs(7);
 /// The longest-standing agents of each domain read the tags, and so does about one other, drawn afresh each time.
 const SENIOR_READERS: usize = 2;
 const TAGS_AT_ONCE: usize = 32;
+/// Moves share a write of the record, but do not wait for a tag that hangs.
+const BEFORE_A_WRITE: Duration = Duration::from_secs(1);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 const IS_ELSEWHERE: &str = "the fleet follows a later move of it, or one in another store";
 
@@ -77,32 +79,53 @@ impl Rollouts {
             if !is_a_reader(place, members.len()) {
                 tags.clear();
             }
-            let follow = async |tag: String| {
-                let error = self.follow_tag(&tag, &wishes).await.err()?;
-                warn!(%tag, %error, "cannot follow a declared tag; other nodes may");
-                Some(format!("cannot follow the declared tag {tag}: {error}"))
-            };
-            let troubles: Vec<_> =
-                stream::iter(tags).map(follow).buffer_unordered(TAGS_AT_ONCE).collect().await;
-            *self.tag_trouble.lock() = troubles.into_iter().flatten().min();
+            let mut troubles = self.follow_each(tags, &wishes).await;
+            troubles.iter().for_each(
+                |(tag, error)| warn!(%tag, %error, "cannot follow a declared tag; other nodes may"),
+            );
+            *self.tag_trouble.lock() = troubles
+                .pop_first()
+                .map(|(tag, error)| format!("cannot follow the declared tag {tag}: {error}"));
         }
     }
 
-    /// The `wishes` were read first, so that a move in between does not make the store seem behind.
-    async fn follow_tag(&self, tag: &str, wishes: &Wishes) -> anyhow::Result<()> {
-        let Some(fleets) = Resolved::of(tag, wishes) else { return Ok(()) };
-        let seen = self.look_at(tag, wishes).await?;
-        anyhow::ensure!(
-            seen.may_follow(&fleets),
-            "it is {} here, but {IS_ELSEWHERE}; if the store was restored, `chainload apply` again",
-            seen.now.model.short()
-        );
-        if seen.is_news(&fleets) {
-            wanted::edit(&self.registry, |edit| move_tag(edit, tag, &seen)).await?;
-            info!(%tag, model = %seen.now.model.short(), "a declared tag has moved");
+    /// The `wishes` were read first, so that a move in between does not make the store seem behind. Returns the troubles.
+    async fn follow_each(&self, tags: BTreeSet<String>, wishes: &Wishes) -> BTreeMap<String, String> {
+        let tags = tags.into_iter().filter_map(|tag| Some((Resolved::of(&tag, wishes)?, tag)));
+        let look = async |(fleets, tag): (Resolved, String)| (self.look_at(&tag, wishes).await, fleets, tag);
+        let mut looks = stream::iter(Vec::from_iter(tags)).map(look).buffer_unordered(TAGS_AT_ONCE).fuse();
+        let mut troubles = BTreeMap::new();
+        while !looks.is_done() {
+            let mut moved = Vec::new();
+            for (seen, fleets, tag) in
+                looks.by_ref().take_until(sleep(BEFORE_A_WRITE)).collect::<Vec<_>>().await
+            {
+                match seen {
+                    Err(error) => _ = troubles.insert(tag, error.to_string()),
+                    Ok(seen) if !seen.may_follow(&fleets) => {
+                        let model = seen.now.model.short();
+                        let advice = "if the store was restored, `chainload apply` again";
+                        troubles.insert(tag, format!("it is {model} here, but {IS_ELSEWHERE}; {advice}"));
+                    }
+                    Ok(seen) if seen.is_news(&fleets) => moved.push((tag, seen)),
+                    Ok(seen) => _ = self.agreed.lock().insert(tag, seen.into_agreement()),
+                }
+            }
+            if moved.is_empty() {
+                continue;
+            }
+            let move_all = |edit: &mut Edit| moved.iter().for_each(|(tag, seen)| move_tag(edit, tag, seen));
+            let outcome = wanted::edit(&self.registry, move_all).await;
+            for (tag, seen) in moved {
+                if let Err(error) = &outcome {
+                    troubles.insert(tag, error.to_string());
+                } else {
+                    info!(%tag, model = %seen.now.model.short(), "a declared tag has moved");
+                    self.agreed.lock().insert(tag, seen.into_agreement());
+                }
+            }
         }
-        self.agreed.lock().insert(tag.into(), seen.into_agreement());
-        Ok(())
+        troubles
     }
 
     async fn look_at(&self, name: &str, wishes: &Wishes) -> anyhow::Result<Sighting> {

@@ -22,6 +22,7 @@ use crate::tiers::root::{require_own, sync_with_those_above};
 
 /// Before the checksum. 0.4.0 takes such a file for damaged, and so changes no pin, where it would obey old orders again.
 const FORMAT: &[u8] = b"2 ";
+const BLOCK_BYTES: usize = 4096;
 
 /// The folder of each file whose last write was synced, all the way from the root. On a busy disk each sync is slow.
 static ANCHORED: Mutex<BTreeMap<PathBuf, (u64, u64)>> = Mutex::new(BTreeMap::new());
@@ -67,7 +68,8 @@ pub(super) fn write(path: &Path, read: FolderId, bytes: &[u8], keeps_room: bool)
     require_own(&place)?;
     let (folder, name) = (File::open(&place)?, Path::new(path.file_name().unwrap_or_default()));
     let id = folder.metadata().map(|it| (it.dev(), it.ino()))?;
-    let is_there = statat(&folder, name, AtFlags::empty()).is_ok();
+    let old_bytes = statat(&folder, name, AtFlags::empty()).ok().map(|it| it.st_size as usize);
+    let is_there = old_bytes.is_some();
     if read.map_or(is_there, |it| it != id) {
         return Err(io::Error::other("its folder has just been replaced").into());
     }
@@ -75,7 +77,10 @@ pub(super) fn write(path: &Path, read: FolderId, bytes: &[u8], keeps_room: bool)
         (name.with_added_extension("next"), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
     let open = || io::Result::Ok(File::from(openat(&folder, &draft, flags, Mode::RUSR | Mode::WUSR)?));
     let mut file = open()?;
-    file.write_all(bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
+    // The next write gets the old file's room, so a list that outgrows that must first find the rest.
+    let [new, old] = [bytes.len(), old_bytes.unwrap_or(0)].map(|it| it.next_multiple_of(BLOCK_BYTES));
+    let rest = vec![b' '; if keeps_room && new > old { 2 * new - old - bytes.len() } else { 0 }];
+    file.write_all(&[bytes, &rest].concat()).and_then(|()| file.set_len(bytes.len() as u64))?;
     file.sync_all()?;
     // A new folder may have an old one's id, but not its file.
     let is_anchored = ANCHORED.lock().remove(path) == Some(id) && is_there;

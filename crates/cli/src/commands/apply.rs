@@ -97,8 +97,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !args.form.json {
         output::line(format_args!("models declared: {}", rollouts.len()))?;
     }
-    rollouts.into_iter().try_for_each(|rollout| match args.detach {
-        true => Ok(args.form.print_if_json(serde_json::json!({"rollout": rollout}))?),
-        false => await_staging(&client, rollout, args.share, deadline, args.form),
-    })
+    // One status speaks of every model with those targets.
+    let mut last = None;
+    for rollout in rollouts {
+        if args.detach {
+            args.form.print_if_json(serde_json::json!({"rollout": rollout}))?;
+        } else {
+            let targets = rollout.targets.clone();
+            let known = last.take().and_then(|(its, fleet)| (its == targets).then_some(fleet));
+            last = Some((targets, await_staging(&client, rollout, known, args.share, deadline, args.form)?));
+        }
+    }
+    Ok(())
 }

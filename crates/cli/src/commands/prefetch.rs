@@ -105,5 +105,5 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         }
         return Ok(args.form.print(json!({"rollout": rollout}), format_args!("{label}: rollout started"))?);
     }
-    await_staging(&client, rollout, args.share, deadline, args.form)
+    await_staging(&client, rollout, None, args.share, deadline, args.form).map(drop)
 }

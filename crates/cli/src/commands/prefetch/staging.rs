@@ -19,15 +19,16 @@ use crate::{
     progress::Meter,
 };
 
-/// Succeeds once the targets that are running have staged it.
+/// Succeeds once the targets that are running have staged it, and gives their status. It begins with one that is `known`.
 pub fn await_staging(
     client: &Client,
     mut rollout: Rollout,
+    known: Option<FleetStatus>,
     share: Share,
     deadline: Option<Instant>,
     form: Form,
-) -> anyhow::Result<()> {
-    let (fleet, lost) = watch(client, &mut rollout, share, deadline)?;
+) -> anyhow::Result<FleetStatus> {
+    let (fleet, lost) = watch(client, &mut rollout, known, share, deadline)?;
     let (model, label) = (&rollout.model, rollout.declared.clone().unwrap_or(rollout.model.short()));
     if fleet.nodes.iter().any(|it| it.retired.contains(&model.digest)) {
         crate::commands::warn_of_retirement(model);
@@ -64,7 +65,7 @@ pub fn await_staging(
         Some(names) => return Err(no_such_target(&names)),
         None => {}
     }
-    Ok(())
+    Ok(fleet)
 }
 
 fn summary(fleet: &FleetStatus, rollout: &Rollout, nodes: usize) -> Value {
@@ -118,13 +119,14 @@ fn way_back(Rollout { previous, previous_only, tier, targets, .. }: &Rollout) ->
 fn watch(
     client: &Client,
     rollout: &mut Rollout,
+    mut known: Option<FleetStatus>,
     share: Share,
     deadline: Option<Instant>,
 ) -> anyhow::Result<(FleetStatus, Option<String>)> {
     let mut attendance = Attendance::default();
     let (mut meter, mut detail) = (Meter::new(rollout.model.short()), "no answer yet".to_owned());
     loop {
-        let mut fleet = status::poll(client, &rollout.targets)?;
+        let mut fleet = known.take().map_or_else(|| status::poll(client, &rollout.targets), Ok)?;
         if left(deadline).is_zero() {
             return Err(timed_out(format!("the rollout, which goes on: {detail}")));
         }
@@ -154,9 +156,12 @@ fn watch(
 }
 
 fn repeats(new: &Rollout, old: &Rollout) -> bool {
-    new.number > old.number
+    // A declared tag is awaited wherever it moves.
+    let is_same = new.model == old.model || new.declared.is_some() && new.declared == old.declared;
+    is_same
+        && new.number > old.number
         && (new.declared.is_some(), new.pin) == (old.declared.is_some(), old.pin)
-        && (&new.model, &new.only, new.tier, &new.targets) == (&old.model, &old.only, old.tier, &old.targets)
+        && (&new.only, new.tier, &new.targets) == (&old.only, old.tier, &old.targets)
 }
 
 pub fn left(deadline: Option<Instant>) -> Duration {

@@ -2,7 +2,7 @@
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
-use super::{rollouts::wanted, *};
+use super::{gate::Gate, rollouts::wanted, *};
 use crate::{
     cli::{cached, printed},
     rollouts::start_joined,
@@ -383,4 +383,52 @@ fn a_command_may_be_as_long_as_the_record() -> Result<()> {
     let nodes = Vec::from_iter((0..2000).map(|it| format!("ip-10-0-123-{it}.us-west-2.compute.internal")));
     assert_eq!(apply(&cluster, &format!("{}nodes = {nodes:?}", pinned(&[&model])))?.0, 0);
     start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes", &nodes.join(",")])
+}
+
+fn writes_of_the_record(cluster: &Cluster) -> Result<u64> {
+    let found = etcd(cluster, "kv/range", &json!({"key": STANDARD.encode("/chainload/record")}))?;
+    Ok(found["kvs"][0]["version"].as_str().context("there is no record")?.parse()?)
+}
+
+#[test]
+fn many_declared_tags_share_their_surveys_and_their_moves_share_a_write() -> Result<()> {
+    const TAGS: usize = 24;
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let tag_all = || {
+        let models =
+            Vec::from_iter((0..TAGS).map(|it| cluster.publish(&format!("m{it}"), Shape::of(100)).unwrap()));
+        models.iter().for_each(|it| tag(&cluster, it));
+        models
+    };
+    tag_all();
+    let text = String::from_iter((0..TAGS).map(|it| format!("[[models]]\nmodel = 'm{it}:prod'\n")));
+    assert_eq!(apply(&cluster, &text)?.0, 0);
+    let listings = || gate.state().sent.concat().windows(8).filter(|it| it == b"/members").count();
+    let before = listings();
+    assert_eq!(apply(&cluster, &text)?.0, 0);
+    assert!(listings() - before < TAGS, "{} listings", listings() - before);
+
+    let signal = |it| rustix::process::kill_process(rustix::process::Pid::from_child(&agent.0), it);
+    signal(rustix::process::Signal::STOP)?;
+    let (before, moved) = (writes_of_the_record(&cluster)?, tag_all());
+    signal(rustix::process::Signal::CONT)?;
+    wait_until("all are followed", || moved.iter().all(|it| cached(&cluster, 0, it)["ready"] == true))?;
+    assert!(writes_of_the_record(&cluster)? - before < TAGS as u64 / 2);
+    Ok(())
+}
+
+#[test]
+fn a_local_pin_is_sent_to_no_other_agent() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = super::lost_members::held_by(&cluster, &[0])?;
+    let before = writes_of_the_record(&cluster)?;
+    printed(&cluster, 0, &["pin", &model.reference])?;
+    printed(&cluster, 0, &["status"])?;
+    let writes = writes_of_the_record(&cluster)? - before;
+    chainload_abilities::known_bug("F310", "it rewrote the record", || {
+        assert!(writes == 0, "it rewrote the record")
+    });
+    Ok(())
 }

@@ -242,3 +242,27 @@ fn a_restart_does_not_bring_back_the_rollout_of_a_version_that_was_evicted_here(
     assert!(host.must(&["status"])?.contains("withdrawn") && host.listed(&evicted).is_none());
     host.must(&["prefetch", &evicted]).map(drop)
 }
+
+#[test]
+fn loads_do_not_use_up_the_room_that_a_full_disk_keeps_for_unpin() -> Result<()> {
+    let host = Host::new()?;
+    let (pinned, script) = (
+        host.publish("m", &[10])?,
+        "mkdir home/state && mount -t tmpfs -o size=1m,mode=700 state home/state",
+    );
+    let Some(agent) = host.agent_after(script, &[STATE, "--allow-volatile-pins"])? else { return Ok(()) };
+    host.load(&pinned)?;
+    host.must(&["pin", &pinned])?;
+    let filler = format!("/proc/{}/cwd/home/state/filler", agent.0.id());
+    let fill = || host.shell(&format!("! cat /dev/zero 2>/dev/null >>{filler}"));
+    fill()?;
+    // There is room for the list to grow by a block, but not for its reserve to follow.
+    host.shell(&format!("truncate -s -4096 {filler}"))?;
+    for number in 0..22 {
+        host.load(&host.publish(&format!("adapter-{number}"), &[10 + number])?)?;
+    }
+    // It writes the list, if it can.
+    host.command(&["pin", &pinned]).output()?;
+    fill()?;
+    host.must(&["unpin", &pinned]).map(drop)
+}
