@@ -1,8 +1,6 @@
-//! BLAKE3's compression function, on many nodes at once, written once for every width of vector.
+//! BLAKE3's compression function, on many nodes at once. All but its rounds is written once for every width of vector.
 
 #![allow(unsafe_code, reason = "no safe function stores past the caches")]
-
-use std::hint::black_box;
 
 use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES};
 
@@ -19,7 +17,7 @@ const ROUNDS: usize = 7;
 const AHEAD_BYTES: usize = 64 << 10;
 
 /// The order in which each round takes a block's words.
-const ORDER: [[usize; 16]; ROUNDS] = {
+pub const ORDER: [[usize; 16]; ROUNDS] = {
     let step = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
     let (mut order, mut at) = ([[0; 16]; ROUNDS], 0);
     while at < ROUNDS * 16 {
@@ -55,18 +53,18 @@ pub trait Simd: Copy + Sync {
     fn load_blocks(self, bytes: &[u8], words: &mut [Self::Vector; 16]);
     /// The even words of the two, and the odd ones.
     fn deal(self, a: Self::Vector, b: Self::Vector) -> (Self::Vector, Self::Vector);
-    fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-    fn rotate_right<const BITS: i32>(self, vector: Self::Vector) -> Self::Vector;
-    /// Keeps the compiler from regrouping a sum so that both additions wait for its latest term.
-    fn settle(self, vector: Self::Vector) -> Self::Vector;
+    /// All seven. `meanwhile` is given the number of each, before it.
+    fn rounds(self, states: &mut Sets<Self>, blocks: &Sets<Self>, meanwhile: impl FnMut(usize));
 }
 
 macro_rules! unrolled {
     ($name:ident in [$($value:expr),*] $body:block) => { $({ let $name: usize = $value; $body })* };
+    (const $name:ident in [$($value:expr),*] $body:block) => { $({ const $name: usize = $value; $body })* };
 }
+pub(crate) use unrolled;
 
-type Sets<S> = [[<S as Simd>::Vector; 16]; 2];
+pub type Sets<S> = [[<S as Simd>::Vector; 16]; 2];
 
 impl<S: Simd> Kernel for S {
     fn leaves(
@@ -200,37 +198,11 @@ fn finish<S: Simd>(simd: S, states: &Sets<S>, row: &mut Row, start: usize) {
 }
 
 #[inline(always)]
-fn compress<S: Simd>(simd: S, states: &mut Sets<S>, blocks: &Sets<S>, mut meanwhile: impl FnMut(usize)) {
-    unrolled!(round in [0, 1, 2, 3, 4, 5, 6] {
-        meanwhile(round);
-        // They stay in memory, since the states need every register.
-        let blocks = black_box(blocks);
-        unrolled!(slant in [0, 1] {
-            unrolled!(set in [0, 1] { if set < S::SETS {
-                unrolled!(half in [0, 1] {
-                    unrolled!(a in [0, 1, 2, 3] {
-                        let word = blocks[set][ORDER[round][8 * slant + 2 * a + half]];
-                        mix(simd, &mut states[set], word, a, slant, half);
-                    });
-                });
-            }});
-        });
-    });
+fn compress<S: Simd>(simd: S, states: &mut Sets<S>, blocks: &Sets<S>, meanwhile: impl FnMut(usize)) {
+    simd.rounds(states, blocks, meanwhile);
     unrolled!(set in [0, 1] { if set < S::SETS {
         unrolled!(word in [0, 1, 2, 3, 4, 5, 6, 7] {
             states[set][word] = simd.xor(states[set][word], states[set][word + 8]);
         });
     }});
-}
-
-/// Half of the mixing of column `a`, or with a `slant` of that diagonal.
-#[inline(always)]
-fn mix<S: Simd>(simd: S, v: &mut [S::Vector; 16], word: S::Vector, a: usize, slant: usize, half: usize) {
-    let (b, c, d) = (4 + (a + slant) % 4, 8 + (a + 2 * slant) % 4, 12 + (a + 3 * slant) % 4);
-    v[a] = simd.add(simd.settle(simd.add(v[a], word)), v[b]);
-    v[d] = simd.xor(v[d], v[a]);
-    v[d] = if half == 0 { simd.rotate_right::<16>(v[d]) } else { simd.rotate_right::<8>(v[d]) };
-    v[c] = simd.add(v[c], v[d]);
-    v[b] = simd.xor(v[b], v[c]);
-    v[b] = if half == 0 { simd.rotate_right::<12>(v[b]) } else { simd.rotate_right::<7>(v[b]) };
 }
