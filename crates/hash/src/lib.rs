@@ -3,7 +3,6 @@
 //! Hashing keeps a core's vector units busy, and storing waits for memory, so here one loop does both. The crate hashes
 //! small chunks, the ends of large ones, and everything on other processors. See `journal/hop-fused.md`.
 
-mod copying;
 #[cfg(target_arch = "x86_64")]
 mod rounds;
 #[cfg(test)]
@@ -12,8 +11,6 @@ mod tests;
 mod x86;
 
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
-
-pub use crate::copying::{Copying, LINE_BYTES};
 
 /// Bytes are hashed in multiples of this, until their last.
 pub const STEP_BYTES: usize = ROW_NODES * blake3::CHUNK_LEN;
@@ -37,14 +34,8 @@ struct Row([[u32; ROW_NODES]; 8]);
 
 /// The hashing of rows, in one instruction set.
 trait Kernel: Sync {
-    /// `first` is the number of the first leaf in its chunk. With a `copy`, it also does a step's worth of the `other`.
-    fn leaves(
-        &self,
-        bytes: &[u8; STEP_BYTES],
-        first: u32,
-        copy: Option<&mut [u8]>,
-        other: &mut Copying,
-    ) -> Row;
+    /// `first` is the number of the first leaf in its chunk.
+    fn leaves(&self, bytes: &[u8; STEP_BYTES], first: u32, copy: Option<&mut [u8]>) -> Row;
     fn parents(&self, left: &Row, right: &Row) -> Row;
 }
 
@@ -80,15 +71,14 @@ impl Hasher {
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
-        self.take(bytes, None, Copying::default());
+        self.take(bytes, None);
     }
 
     /// Also copies the bytes to `place`, which is as long, past the CPU's caches.
     /// They are read once for each purpose, so nobody else may be able to change them.
-    /// The loop has time for as many bytes of one `other` copy too.
-    pub fn update_and_copy(&mut self, bytes: &[u8], place: &mut [u8], other: Copying) {
+    pub fn update_and_copy(&mut self, bytes: &[u8], place: &mut [u8]) {
         assert_eq!(bytes.len(), place.len());
-        self.take(bytes, Some(place), other);
+        self.take(bytes, Some(place));
     }
 
     pub fn finalize(&self) -> blake3::Hash {
@@ -103,12 +93,12 @@ impl Hasher {
         merge_subtrees_root(&left, &right, Mode::Hash)
     }
 
-    fn take(&mut self, mut bytes: &[u8], mut copy: Option<&mut [u8]>, mut other: Copying) {
+    fn take(&mut self, mut bytes: &[u8], mut copy: Option<&mut [u8]>) {
         if let Some(kernel) = self.kernel.filter(|_| !bytes.is_empty()) {
             assert_eq!(self.rest.count(), 0, "only a chunk's last bytes are less than a step");
             while let Some((step, rest)) = bytes.split_first_chunk() {
                 let place = copy.as_mut().and_then(|it| it.split_off_mut(..STEP_BYTES));
-                let mut row = kernel.leaves(step, (self.steps * ROW_NODES) as u32, place, &mut other);
+                let mut row = kernel.leaves(step, (self.steps * ROW_NODES) as u32, place);
                 (self.steps, bytes) = (self.steps + 1, rest);
                 for _ in 0..self.steps.trailing_zeros() {
                     row = kernel.parents(&self.rows.pop().expect("that bit was set"), &row);

@@ -4,7 +4,7 @@
 
 use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES};
 
-use crate::{Copying, Kernel, ROW_NODES, Row, STEP_BYTES, copying::Line};
+use crate::{Kernel, ROW_NODES, Row, STEP_BYTES};
 
 const IV: [u32; 8] =
     [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19];
@@ -26,6 +26,10 @@ pub const ORDER: [[usize; 16]; ROUNDS] = {
     }
     order
 };
+
+/// One of the CPU's cache.
+#[repr(C, align(64))]
+pub struct Line(pub [u8; BLOCK_LEN]);
 
 /// A value of such a type is proof that the processor has its instructions.
 pub trait Simd: Copy + Sync {
@@ -67,21 +71,12 @@ pub(crate) use unrolled;
 pub type Sets<S> = [[<S as Simd>::Vector; 16]; 2];
 
 impl<S: Simd> Kernel for S {
-    fn leaves(
-        &self,
-        bytes: &[u8; STEP_BYTES],
-        first: u32,
-        copy: Option<&mut [u8]>,
-        other: &mut Copying,
-    ) -> Row {
+    fn leaves(&self, bytes: &[u8; STEP_BYTES], first: u32, copy: Option<&mut [u8]>) -> Row {
         let (simd, ahead) = (*self, bytes.as_ptr().wrapping_add(AHEAD_BYTES));
         if let Some(place) = copy {
             // SAFETY: a line is only bytes.
             if let ([], lines, []) = unsafe { place.align_to_mut::<Line>() } {
                 let (from, to) = (bytes.as_chunks().0.as_ptr(), lines[..STEP_BYTES / BLOCK_LEN].as_mut_ptr());
-                let (other_from, other_to) = other.take(STEP_BYTES / BLOCK_LEN);
-                let (others, other_from, other_to) =
-                    (other_to.len(), other_from.as_ptr(), other_to.as_mut_ptr());
                 let row = leaves(
                     simd,
                     bytes,
@@ -90,10 +85,6 @@ impl<S: Simd> Kernel for S {
                     move |line| {
                         // SAFETY: both have a step's lines, each is given once, and the fence follows.
                         unsafe { simd.stream(&*from.add(line), &mut *to.add(line)) }
-                        if line < others {
-                            // SAFETY: likewise, and these have that many.
-                            unsafe { simd.stream(&*other_from.add(line), &mut *other_to.add(line)) }
-                        }
                     },
                 );
                 simd.fence();

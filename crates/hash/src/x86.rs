@@ -11,8 +11,7 @@ use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES};
 
 use crate::{
     Kernel,
-    copying::Line,
-    rounds::{ORDER, Sets, Simd, unrolled},
+    rounds::{Line, ORDER, Sets, Simd, unrolled},
 };
 
 #[derive(Clone, Copy)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::{BufferShare, Buffers};
 use chainload_codec::Effort;
-use chainload_wire::{Copying, OffTheWire, Room, Sealed};
+use chainload_wire::{OffTheWire, Room, Sealed};
 use parking_lot::Mutex;
 
 use crate::{
@@ -158,13 +158,9 @@ impl Coding {
 }
 
 impl Room for Coding {
-    fn capacity(&self) -> usize {
-        self.pages().bytes().len()
-    }
-
-    fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a> {
+    fn put(&mut self, offset: usize, record: OffTheWire) -> bool {
         let Some(Pages::Ciphertext(pages)) = &mut self.pages else { panic!("it was not taken for a parcel") };
-        pages.put(offset, records)
+        pages.put(offset, record)
     }
 }
 

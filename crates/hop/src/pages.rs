@@ -7,7 +7,7 @@
 
 use std::{ffi::c_void, fs::File, io, ops::Range, ptr};
 
-use chainload_wire::{Copying, OffTheWire, Unsealed, reserve::outside_reserve};
+use chainload_wire::{OffTheWire, Unsealed, reserve::outside_reserve};
 use rustix::{
     fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create},
     mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap},
@@ -63,8 +63,10 @@ impl Clear {
 }
 
 impl Ciphertext {
-    pub fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a> {
-        records.copy_to(&mut self.0.bytes_mut()[offset..])
+    /// Returns false if it does not fit there.
+    pub fn put(&mut self, offset: usize, record: OffTheWire) -> bool {
+        let place = self.0.bytes_mut().get_mut(offset..offset + record.bytes().len());
+        place.map(|place| copy_past_caches(record.bytes(), place)).is_some()
     }
 
     pub async fn lend(&self, socket: &mut Unsealed<'_>, part: Range<usize>) -> io::Result<()> {
@@ -128,5 +130,44 @@ impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: nothing borrows the mapping any more.
         _ = unsafe { munmap(self.reserved, self.len + HUGE_PAGE_BYTES) };
+    }
+}
+
+/// A plain copy would first read each line from memory, and only a network card will read these.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "no safe function stores past the caches")]
+fn copy_past_caches(bytes: &[u8], place: &mut [u8]) {
+    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+    // SAFETY: a vector is only bytes.
+    let (head, vectors, tail) = unsafe { place.align_to_mut::<__m128i>() };
+    let (first, rest) = bytes.split_at(head.len());
+    let (middle, last) = rest.as_chunks::<16>();
+    head.copy_from_slice(first);
+    tail.copy_from_slice(last);
+    // SAFETY: every such processor has SSE2. Each pointer comes from a reference to a whole vector, and the fence follows.
+    unsafe {
+        for (vector, bytes) in vectors.iter_mut().zip(middle) {
+            _mm_stream_si128(vector, _mm_loadu_si128(bytes.as_ptr().cast()));
+        }
+        _mm_sfence();
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn copy_past_caches(bytes: &[u8], place: &mut [u8]) {
+    place.copy_from_slice(bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_copy_of_any_length_and_alignment_changes_just_its_place() {
+        let bytes = Vec::from_iter(1..=200);
+        for (start, len) in (0..64).flat_map(|start| (0..=136).map(move |len| (start, len))) {
+            let (mut found, mut expected, bytes) = ([0; 200], [0; 200], &bytes[start / 2..][..len]);
+            super::copy_past_caches(bytes, &mut found[start..][..len]);
+            expected[start..][..len].copy_from_slice(bytes);
+            assert_eq!(found, expected);
+        }
     }
 }

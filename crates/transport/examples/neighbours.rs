@@ -24,9 +24,7 @@ use chainload_transport::{
     Tcp,
     protocol::{Hello, MAX_MESSAGE_BYTES, RECEIPT, Request},
 };
-use chainload_wire::{
-    Connection, Copying, Dialer, Listener, OffTheWire, Room, Sealed, Secret, Security, frame,
-};
+use chainload_wire::{Connection, Dialer, Listener, OffTheWire, Room, Sealed, Secret, Security, frame};
 use futures::FutureExt;
 use rustix::net::{RecvFlags, recv, sockopt::set_tcp_cork};
 use tokio::{
@@ -62,12 +60,9 @@ struct Recording {
 struct Records(Vec<u8>);
 
 impl Room for Records {
-    fn capacity(&self) -> usize {
-        self.0.len()
-    }
-
-    fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a> {
-        records.copy_to(&mut self.0[offset..])
+    fn put(&mut self, _: usize, record: OffTheWire) -> bool {
+        self.0.extend_from_slice(record.bytes());
+        true
     }
 }
 
@@ -212,13 +207,12 @@ impl Scene {
     async fn fetch(&self, stream: &mut Connection, id: ChunkId) -> io::Result<(Vec<u8>, Sealed)> {
         let (chunk, (mut reader, mut writer)) = (self.manifest.chunk(id), stream.split());
         say(&mut writer, request(id)).await?;
-        reader.expect_parcel(Some(Records(vec![0; chunk.len as usize * 9 / 8 + 4096])))?;
+        reader.expect_parcel(Some(Records(Vec::new())))?;
         assert_eq!(reader.read_u32().await?, 0, "chunk {id} came coded");
         let mut bytes = vec![0; chunk.len as usize];
         reader.read_exact(&mut bytes).await?;
         assert!(Digest::of(&bytes) == chunk.hash, "chunk {id} is wrong");
-        let (Records(mut records), sealed) = reader.end_parcel()?.expect("it has room");
-        records.truncate(sealed.len);
+        let (Records(records), sealed) = reader.end_parcel()?.expect("there is room for any");
         say(&mut writer, RECEIPT).await.map(|()| (records, sealed))
     }
 }

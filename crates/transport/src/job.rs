@@ -93,10 +93,7 @@ impl Job {
                         (self.slot, self.outcome) = (None, Outcome::Corrupt);
                         return Err(error);
                     }
-                    count => {
-                        let count = count?;
-                        slot.advance_while(count, from.keep(count))
-                    }
+                    count => slot.advance(count?),
                 },
                 Err(error) => Err(error),
             };

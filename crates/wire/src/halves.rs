@@ -5,7 +5,6 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use chainload_hash::Copying;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, tcp};
 
@@ -36,12 +35,6 @@ impl ReadHalf<'_> {
         let opener = self.opener.as_mut().ok_or(io::ErrorKind::Unsupported)?;
         opener.expect_parcel(room.map(|room| Box::new(room) as _));
         Ok(())
-    }
-
-    /// The copy to that room of the records with about so many of the bytes that have been read, for a reader that
-    /// can do it meanwhile. It is done anyway if nobody asks.
-    pub fn keep(&mut self, content_bytes: usize) -> Copying<'_> {
-        self.opener.as_mut().map(|opener| opener.keep(content_bytes)).unwrap_or_default()
     }
 
     /// Due once all its content has been read. Gives the room back if the parcel fitted.

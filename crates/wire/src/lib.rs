@@ -24,7 +24,6 @@ mod tls_feed;
 mod version;
 
 pub use cards::{Card, Cards, Endpoint, MAX_CARDS, Pair};
-pub use chainload_hash::Copying;
 pub use connection::{Connection, Detached, Unsealed};
 pub use crowd::Crowd;
 pub use dialer::Dialer;

@@ -3,7 +3,7 @@
 
 use std::{io, sync::Arc};
 
-use chainload_hash::{Copying, Hasher, LINE_BYTES, STEP_BYTES};
+use chainload_hash::{Hasher, STEP_BYTES};
 use chainload_model::{Chunk, ChunkId, Digest};
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
 
 /// What is decoded and hashed at a time. It stays in a core's own cache.
 const STAGE_BYTES: usize = chainload_codec::BLOCK_BYTES;
+const LINE_BYTES: usize = 64;
 
 /// The one writer of a chunk. Dropping it gives the chunk up.
 pub struct Slot {
@@ -132,11 +133,6 @@ impl Slot {
 
     /// Takes in the first `count` bytes of the room last given, and hashes them while the CPU has them cached.
     pub fn advance(&mut self, count: usize) -> io::Result<()> {
-        self.advance_while(count, Copying::default())
-    }
-
-    /// The same, and one `other` copy is done meanwhile.
-    pub fn advance_while(&mut self, count: usize, other: Copying) -> io::Result<()> {
         let bytes = self.window.as_mut().map(|window| window.bytes()).unwrap_or_default();
         let is_staged = std::mem::take(&mut self.is_staging);
         if count > bytes.len() - self.filled || is_staged && count > STAGE_BYTES {
@@ -149,7 +145,7 @@ impl Slot {
         if is_staged {
             let staged = &aligned(&mut self.stage)[..count];
             if due == new {
-                self.hasher.update_and_copy(staged, &mut bytes[new], other);
+                self.hasher.update_and_copy(staged, &mut bytes[new]);
                 return Ok(());
             }
             bytes[new].copy_from_slice(staged);
@@ -174,7 +170,7 @@ impl Slot {
             let (piece, window) = (&bytes[..count], self.window.as_mut().expect("it gave room"));
             let place = &mut window.bytes()[self.filled..][..count];
             if is_fused {
-                self.hasher.update_and_copy(piece, place, Copying::default());
+                self.hasher.update_and_copy(piece, place);
                 self.filled += count;
             } else {
                 place.copy_from_slice(piece);

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
-use chainload_hash::{Copying, LINE_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
 use super::cipher::Forged;
@@ -29,8 +28,6 @@ pub(crate) struct Opener {
     opened: Range<usize>,
     /// Where the next record begins.
     next: usize,
-    /// So many bytes before `next` are a parcel's, and have yet to be copied to its room.
-    unkept: usize,
     /// From the socket, ever.
     pub taken_bytes: u64,
     /// Whoever forges a record gets one try.
@@ -49,17 +46,7 @@ impl Opener {
     /// `first` came with the end of the handshake.
     pub fn new(link: Cipher, first: Vec<u8>) -> Self {
         let (parcel, stride) = (Parcel::None, Stride::SHORT);
-        Self {
-            link,
-            parcel,
-            stride,
-            buffer: first,
-            opened: 0..0,
-            next: 0,
-            unkept: 0,
-            taken_bytes: 0,
-            is_broken: false,
-        }
+        Self { link, parcel, stride, buffer: first, opened: 0..0, next: 0, taken_bytes: 0, is_broken: false }
     }
 
     /// Those that have been taken from the socket.
@@ -69,38 +56,11 @@ impl Opener {
 
     pub fn expect_parcel(&mut self, room: Option<Box<dyn Room>>) {
         self.is_broken |= !self.opened.is_empty() || !matches!(self.parcel, Parcel::None);
-        (self.parcel, self.unkept) = (Parcel::Due(room), 0);
-    }
-
-    /// The copy to the parcel's room of records with about so much content, which have been read.
-    /// Whatever nobody takes this way is copied before it would be lost.
-    pub fn keep(&mut self, content_bytes: usize) -> Copying<'_> {
-        let Parcel::Open(sealed, ..) = &self.parcel else { return Copying::default() };
-        let offset = sealed.len - self.unkept;
-        // It ends with a whole line, since a part of one would have to be read first.
-        let end = sealed.len.min(offset + content_bytes + 2 * LINE_BYTES);
-        self.keep_exactly((end - end % LINE_BYTES).saturating_sub(offset))
-    }
-
-    fn keep_exactly(&mut self, count: usize) -> Copying<'_> {
-        let (unkept, start) = (self.unkept, self.next - self.unkept);
-        self.unkept -= count;
-        match &mut self.parcel {
-            Parcel::Open(sealed, _, Some(room)) => {
-                room.put(sealed.len - unkept, OffTheWire(&self.buffer[start..][..count]))
-            }
-            _ => Copying::default(),
-        }
-    }
-
-    fn keep_all(&mut self) {
-        drop(self.keep_exactly(self.unkept));
+        self.parcel = Parcel::Due(room);
     }
 
     /// Gives its records, if there was room for them. Fails if they hold more than has been read.
     pub fn end_parcel(&mut self) -> io::Result<Option<(Box<dyn Room>, Sealed)>> {
-        self.keep_all();
-        self.release_buffer();
         match std::mem::replace(&mut self.parcel, Parcel::None) {
             Parcel::Open(sealed, _, room) if self.opened.is_empty() && !self.is_broken => {
                 Ok(room.map(|room| (room, sealed)))
@@ -119,13 +79,7 @@ impl Opener {
         out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let polled = self.poll_content(socket, cx, out);
-        self.release_buffer();
-        polled
-    }
-
-    /// If it is empty.
-    fn release_buffer(&mut self) {
-        if self.opened.is_empty() && self.unopened_bytes() + self.unkept == 0 {
+        if self.opened.is_empty() && self.unopened_bytes() == 0 {
             let mut buffer = std::mem::take(&mut self.buffer);
             (self.opened, self.next) = (0..0, 0);
             if buffer.capacity() >= self.stride.read_bytes() {
@@ -133,6 +87,7 @@ impl Opener {
                 SPARE.set(buffer);
             }
         }
+        polled
     }
 
     fn poll_content(
@@ -179,12 +134,12 @@ impl Opener {
                 // The next read may have room for it, which saves a copy.
                 return Ok(());
             }
-            match &mut self.parcel {
-                Parcel::None => {}
-                Parcel::Open(sealed, _, room) => {
+            let cipher = match &mut self.parcel {
+                Parcel::None => &mut self.link,
+                Parcel::Open(sealed, cipher, room) => {
+                    room.take_if(|room| !room.put(sealed.len, OffTheWire(&self.buffer[self.next..end])));
                     sealed.len += end - self.next;
-                    self.unkept += end - self.next;
-                    room.take_if(|room| room.capacity() < sealed.len);
+                    cipher
                 }
                 Parcel::Due(room) => {
                     let mut secret = vec![0; len];
@@ -194,24 +149,15 @@ impl Opener {
                     self.parcel = Parcel::Open(Sealed { key: key.clone(), len: 0 }, key.cipher(), room);
                     continue;
                 }
-            }
-            self.next = end;
-            let fits = len <= out.remaining();
-            if !fits {
-                // It is about to be opened where it lies, and a room must hold nothing clear.
-                self.keep_all();
-            }
-            let cipher = match &mut self.parcel {
-                Parcel::Open(_, cipher, _) => cipher,
-                _ => &mut self.link,
             };
-            if fits {
-                cipher.open(&self.buffer[start..end], out.initialize_unfilled_to(len))?;
+            if len <= out.remaining() {
+                cipher.open(record, out.initialize_unfilled_to(len))?;
                 out.advance(len);
             } else {
                 cipher.open_in_place(&mut self.buffer[start..end])?;
                 self.opened = start..start + len;
             }
+            self.next = end;
         }
     }
 
@@ -224,7 +170,6 @@ impl Opener {
         if self.buffer.capacity() == 0 {
             self.buffer = SPARE.take();
         }
-        self.keep_all();
         self.buffer.drain(..self.next);
         (self.opened, self.next) = (0..0, 0);
         self.buffer.reserve_exact(self.stride.read_bytes().saturating_sub(self.buffer.len()));

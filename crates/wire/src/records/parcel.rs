@@ -10,7 +10,6 @@
 use std::any::Any;
 use std::io;
 
-use chainload_hash::Copying;
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use super::Cipher;
@@ -18,18 +17,16 @@ use super::cipher::Forged;
 
 /// Where a parcel's records are kept.
 pub trait Room: Any + Send + Sync {
-    fn capacity(&self) -> usize;
-    /// They end within its capacity.
-    fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a>;
+    /// Returns false if it does not fit there.
+    fn put(&mut self, offset: usize, record: OffTheWire) -> bool;
 }
 
-/// Bytes of records, just as they came on an encrypted link. No other crate can make one.
+/// One record, just as it came on an encrypted link. No other crate can make one.
 pub struct OffTheWire<'a>(pub(super) &'a [u8]);
 
-impl<'a> OffTheWire<'a> {
-    /// To the start of `place`.
-    pub fn copy_to(self, place: &'a mut [u8]) -> Copying<'a> {
-        Copying::new(self.0, &mut place[..self.0.len()])
+impl OffTheWire<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        self.0
     }
 }
 

@@ -1,7 +1,6 @@
 use std::io::{self, ErrorKind};
 use std::task::{Context, Poll, Waker};
 
-use chainload_hash::Copying;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -123,12 +122,8 @@ fn records_are_as_documented_before_and_after_the_key_changes() {
 }
 
 impl Room for Vec<u8> {
-    fn capacity(&self) -> usize {
-        self.len()
-    }
-
-    fn put<'a>(&'a mut self, offset: usize, records: OffTheWire<'a>) -> Copying<'a> {
-        records.copy_to(&mut self[offset..])
+    fn put(&mut self, offset: usize, OffTheWire(record): OffTheWire) -> bool {
+        self.get_mut(offset..offset + record.len()).map(|place| place.copy_from_slice(record)).is_some()
     }
 }
 
@@ -162,10 +157,6 @@ fn open_parcel(
         let mut out = ReadBuf::new(&mut content[filled..len.min(filled + read_bytes)]);
         now(|cx| opener.poll_read(socket, cx, &mut out))?;
         filled += std::num::NonZero::new(out.filled().len()).ok_or(ErrorKind::UnexpectedEof)?.get();
-        // Some reads are followed by no copy, and others by less or more than they gave.
-        if let Some(bytes) = [None, Some(0), Some(read_bytes / 2), Some(2 * read_bytes)][filled / 3 % 4] {
-            drop(opener.keep(bytes));
-        }
     }
     let records = |room: Box<dyn std::any::Any>, len| room.downcast::<Vec<u8>>().unwrap()[..len].to_vec();
     Ok((content, opener.end_parcel()?.map(|(room, sealed)| (records(room, sealed.len), sealed))))
