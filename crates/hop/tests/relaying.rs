@@ -11,6 +11,8 @@ use chainload_codec::synthetic::{Format, Weights};
 use chainload_hop::{Answered, Coding, Content, Decoder, Effort, Kept, PIECE_BYTES, Sender};
 use chainload_model::Digest;
 use chainload_wire::{Connection, Dialer, Listener, Security};
+use parking_lot::Mutex;
+use rustix::net::sockopt::tcp_cork;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -198,4 +200,17 @@ async fn every_byte_is_counted_when_a_stream_pauses_after_a_key() {
         assert!(got == raw);
     }
     assert_eq!(arrived.load(Relaxed), 2 * CHUNK_BYTES as u64);
+}
+
+/// A cork that stayed would hold up the end of each chunk for 200 ms, and one under a cap would leave a slow stream silent.
+#[tokio::test]
+async fn only_a_long_answer_with_no_cap_is_corked_and_only_until_it_has_been_written() {
+    for (len, cap, expected) in [(LEN, None, true), (LEN, Some(1 << 40), false), (1000, None, false)] {
+        let mut stream = stream(true).await;
+        let (socket, corks) = (Arc::new(socket_of(&stream.1)), Arc::new(Mutex::new(HashSet::new())));
+        let (watched, seen) = (socket.clone(), corks.clone());
+        let sender = Sender::new(cap, true, move |_, _| _ = seen.lock().insert(tcp_cork(&watched).unwrap()));
+        hop(&mut stream, &sender, (&noise()[..len], None), None).await;
+        assert_eq!((&*corks.lock(), tcp_cork(&socket)), (&[expected].into(), Ok(false)));
+    }
 }
