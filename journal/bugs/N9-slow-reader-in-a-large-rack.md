@@ -1,5 +1,5 @@
 # N9. A slow reader of storage holds up its rack for longer than in 0.2.0
-Status: partly fixed
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -21,3 +21,7 @@ Dividing the wait by the reads in flight would keep the promise, and lose the cu
 
 A head has many reads open because it was quick a moment ago. If it now gets under a twenty-fifth of that, its way to storage has fallen, which is a failure whatever its queue. [The journal](../overdue-reads.md) has the rule and its runs.
 `a_reader_whose_way_to_storage_falls_holds_up_nobody_in_a_fleet_of_one_rack` fails without it. A head that was never twenty-five times quicker in this load is still waited for.
+
+## Fixed
+
+Reads are [cancelled by rate](../cancelling-by-rate.md), which needs no past and replaces the rule above. The test passes. A reader at a twentieth or more is what is left of P23.

@@ -27,3 +27,9 @@ In a fleet of one domain, the deeper reads of 0.3.0 [made this worse](../the-las
 | 4 MiB, a hundredth | 10.1, 888 | 12.5, 88 |
 
 The worst is far better, and still breaks promise 11. But every long load now meets the slow node, where one in four did, and waits for each chunk that it begins.
+
+## Cancelling by rate
+
+A read at under a twentieth of a rack peer's rate is [cancelled](../cancelling-by-rate.md), and a sole permit is tried on a second node. Both tests that were expected to fail now pass.
+
+**Still open.** At a twentieth or more, promise 5 forbids the second read. If a chunk takes the others over half a second, the slow one can then take over 10 s. `a_reader_at_a_nineteenth_holds_up_nobody` is expected to fail: it takes 16 s over one chunk.

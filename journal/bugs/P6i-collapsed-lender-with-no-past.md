@@ -1,5 +1,5 @@
 # P6i. A collapsed lender that has never carried anything is waited for
-Status: open
+Status: fixed
 
 **Found by** a separate test of the agents, by a model. 0.3.0 has it too.
 
@@ -12,3 +12,7 @@ With chunks of 2 MiB the load took 187 s for 15, and with 4 MiB it had not ended
 With no past, a link that has collapsed looks just like one that was always slow, and promise 5 does not call that a failure. Asking an untried lender for less than a chunk at first might keep both promises, and was not built.
 
 **Test.** `a_collapsed_lender_that_has_never_carried_anything_is_not_waited_for` takes 87 s, where the loader alone needs 25.
+
+## Fixed
+
+A lender reports the bytes that it gets from storage, and its read is [cancelled by rate](../cancelling-by-rate.md). The test above passes.

@@ -14,6 +14,8 @@ CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
 EVICTION_LAG_SECONDS = 0.25  # An eviction that is under way as the load it is for is served or killed.
 OVERHEAD_BYTES = 256 << 10  # What a cap counts besides the files' bytes, for a tier's few versions.
 STARVED_SECONDS = 1  # Promise 5 counts a process that has not run for this long as a failure.
+OUTPACED = 2, 20  # It lets a read be cancelled after so many seconds, at so many times less than a peer gets.
+LATELY_SECONDS = 15
 NEVER = {"t": float("inf")}
 WEIGHTS = (".safetensors", ".bin")
 STEPS = ("asked", "started", "stopped", "first", "released", "last", "killed", "due", "timed", "ended")
@@ -237,6 +239,22 @@ def repeats(history, calm, ref):
             latest[rack] = read
 
 
+def was_outpaced(history: History, read: dict, again: dict) -> bool:
+    """The read was given up after 2 s, at under a twentieth of what another node of its rack was getting."""
+    racks, (seconds, factor) = {node["ip"]: node["rack"] for node in history.of["node"]}, OUTPACED
+    lasted = again["since"] - read["since"]
+    if read["end"] == read["asked_end"] or lasted < seconds:
+        return False
+    least = (read["end"] - read["start"]) / lasted * factor
+    return any(
+        other["ip"] != read["ip"]
+        and racks[other["ip"]] == racks[read["ip"]]
+        and again["since"] - LATELY_SECONDS < other["t"] < again["since"]
+        and other["end"] - other["start"] > least * (other["t"] - other["since"])
+        for other in history.of["served"]
+    )
+
+
 def objection(history, ref, chunk, earlier, again):
     """Why a repeat is not of a chunk that every node has dropped; None only if the record shows that it is."""
     look = next((look for look in again["looks"] if look["chunk"] == chunk[1]), None)
@@ -297,7 +315,9 @@ def once_per_domain(history):
             forbidden = [
                 f"{chunk} by {[(names[read['ip']], read['since']) for read in reads]}: {why}"
                 for chunk, *reads in repeats(history, calm, ref)
-                if reads[1]["since"] <= end_of(history, calm) and (why := objection(history, ref, chunk, *reads))
+                if reads[1]["since"] <= end_of(history, calm)
+                and not was_outpaced(history, *reads)
+                and (why := objection(history, ref, chunk, *reads))
             ]
             if forbidden:
                 yield (

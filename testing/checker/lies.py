@@ -78,6 +78,17 @@ def repeat_twice_for_one_drop(history, **changes):
     history.of["served"].append({**again, "since": again["t"], **changes})
 
 
+def give_up_a_read(history: judge.History, seconds: float, factor: float) -> None:
+    """It ran for so long, while another node of its rack got so many times as much."""
+    repeat = excused(history)
+    end = repeat.again["since"]
+    repeat.earlier.update(since=end - seconds, end=repeat.earlier["start"] + 1000)
+    rack = next(node["rack"] for node in history.of["node"] if node["ip"] == repeat.earlier["ip"])
+    history.of["node"].append({"ip": "doctored", "name": "doctored", "rack": rack})
+    read = {"ip": "doctored", "path": "", "start": 0, "end": 1000 * factor, "since": end - seconds, "t": end - 1e-6}
+    history.of["served"] = [repeat.earlier, repeat.again, read]
+
+
 def drop_for_a_load_of_the_same_version(history):
     ref = excused(history, "displaced").ref
     for load in history.loads:
@@ -143,6 +154,8 @@ LIES = [
     (judge.once_per_domain, lambda h: excused(h).earlier.update(asked_end=1 << 30)),
     (judge.once_per_domain, lambda h: excused(h).look["copies"].append(HELD)),
     (judge.once_per_domain, lambda h: excused(h).look["copies"].append({**HELD, "dropped": 1, "used": 0})),
+    (judge.once_per_domain, lambda h: give_up_a_read(h, 1.9, 100)),
+    (judge.once_per_domain, lambda h: give_up_a_read(h, 3, 19)),
     (judge.once_per_domain, drop_after_the_request),
     (judge.once_per_domain, repeat_twice_for_one_drop),
     (judge.once_per_domain, lambda h: repeat_twice_for_one_drop(h, end=excused(h).again["start"])),

@@ -26,6 +26,8 @@ pub enum Cause {
     Silent(Addr),
     /// Errors or wrong bytes come from it.
     Faulty(Addr),
+    /// A read of storage has run for 2 s there, at under a twentieth of what another node of its domain was getting.
+    Outpaced(Addr),
     /// Every node has answered a census, and none holds the chunk.
     Dropped,
 }
@@ -56,6 +58,7 @@ impl fmt::Display for Proof {
             Cause::Fallen(addr) => write!(f, "the link to {addr} has fallen"),
             Cause::Silent(addr) => write!(f, "{addr} is silent"),
             Cause::Faulty(addr) => write!(f, "{addr} gives errors or wrong bytes"),
+            Cause::Outpaced(addr) => write!(f, "{addr} reads storage at under a twentieth of a peer's rate"),
             Cause::Dropped => write!(f, "no node has a copy any more"),
         }
     }

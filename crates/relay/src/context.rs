@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use chainload_cache::Cache;
+use chainload_chain::{Node, Traffic};
 use chainload_model::{Digest, Manifest};
 use chainload_origin::{Storage, loose::LooseManifests};
 use chainload_rdma::Rdma;
@@ -38,6 +39,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// What a version's node is told before each tick.
+    pub fn traffic_for(&self, version: Digest, node: &Node) -> Traffic {
+        let traffic = self.traffic.link.traffic(version, node, &self.traffic.counters);
+        Traffic { read_bytes: self.storage.store.chunk_bytes_read(), ..traffic }
+    }
+
     /// What to tell a session whose manifest has been fetched.
     pub fn admit(&self, manifest: Manifest) -> Input {
         match self.loose.admit(manifest, &self.cache) {

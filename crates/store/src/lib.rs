@@ -54,7 +54,12 @@ mod threads;
 mod trail;
 mod turn;
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 pub use buffer::ManifestBuffer;
 pub use confirmation::Confirmation;
@@ -87,6 +92,8 @@ use crate::{
 pub struct Store {
     backend: Arc<Backend>,
     sources: Sources,
+    /// See [`Self::chunk_bytes_read`].
+    bytes_read: Arc<AtomicU64>,
     allows_incomplete: bool,
     guarded: Guarded,
 }
@@ -131,6 +138,7 @@ impl Store {
         Ok(Self {
             backend: backend.into(),
             sources: Sources::default(),
+            bytes_read: Arc::default(),
             allows_incomplete: false,
             guarded: Guarded::default(),
         })
@@ -186,7 +194,7 @@ impl Store {
             Backend::Directory(_) => self.backend.clone(),
             Backend::Remote(remote) => Backend::Remote(remote.reopen().map_err(StoreError::Invalid)?).into(),
         };
-        Ok(Self { backend, sources: self.sources.reopen(), ..*self })
+        Ok(Self { backend, sources: self.sources.reopen(), bytes_read: self.bytes_read.clone(), ..*self })
     }
 
     async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<ManifestBuffer, StoreError> {

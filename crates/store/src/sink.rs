@@ -1,6 +1,9 @@
 //! Handing a read's bytes over as they arrive, on the thread whose cache holds them.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 
@@ -31,7 +34,14 @@ pub trait Sink: Send + 'static {
 /// can always be had back.
 pub(crate) struct Loan<S>(Arc<Mutex<Option<S>>>);
 
+struct Counted<S>(S, Arc<AtomicU64>);
+
 impl Store {
+    /// All that sinks have taken, as it is stored, through this handle and those made from it.
+    pub fn chunk_bytes_read(&self) -> u64 {
+        self.bytes_read.load(Relaxed)
+    }
+
     /// One attempt, like [`Self::read`]. After an error, the sink may have taken some of the bytes.
     pub async fn read_into<S: Sink>(&self, stretch: &Stretch, sink: S) -> (S, Result<(), StoreError>) {
         self.read_along(None, stretch, sink).await
@@ -56,11 +66,16 @@ impl Store {
         stretch: &Stretch,
         sink: S,
     ) -> (S, Result<(), StoreError>) {
-        let Some(run) = run else { return self.read_alone(stretch, sink).await };
-        match run.read(stretch, sink).await {
+        let sink = Counted(sink, self.bytes_read.clone());
+        let begun = match run {
+            Some(run) => run.read(stretch, sink).await,
+            None => (sink, None),
+        };
+        let (Counted(sink, _), outcome) = match begun {
             (sink, Some(outcome)) => (sink, outcome),
             (sink, None) => self.read_alone(stretch, sink).await,
-        }
+        };
+        (sink, outcome)
     }
 
     pub(crate) async fn read_alone<S: Sink>(
@@ -87,6 +102,13 @@ impl Store {
 impl Stretch {
     pub fn raw(path: String, offset: u64, len: u32) -> Self {
         Self { path, offset, len, unpacks_to: None }
+    }
+}
+
+impl<S: Sink> Sink for Counted<S> {
+    fn take(&mut self, piece: &[u8]) {
+        self.1.fetch_add(piece.len() as u64, Relaxed);
+        self.0.take(piece);
     }
 }
 

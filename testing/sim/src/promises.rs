@@ -4,9 +4,11 @@
 //! to offer only chunks that were verified, and to fetch only chunks of the version that are neither
 //! held nor already on their way. Promise 3 is in [`crate::room`].
 
+use std::collections::VecDeque;
+
 use chainload_chain::{Cause, Failure, Health, Message, Node, Note};
 use chainload_model::{ChunkId, ChunkSet};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Fault, HostId, ModelId, Step, Time, Violation, ms,
@@ -44,6 +46,23 @@ impl Burst {
     }
 }
 
+/// What one host has lately got from storage.
+#[derive(Default)]
+pub struct ReadRates {
+    /// When each read ended, and the bytes a second since it began or the one before it ended.
+    recent: VecDeque<(Time, f64)>,
+}
+
+impl ReadRates {
+    pub fn handle_read(&mut self, bytes: usize, (began, ended): (Time, Time)) {
+        let began = self.recent.back().map_or(began, |&(last, _)| last.max(began));
+        while self.recent.pop_front_if(|(at, _)| *at + FRESH < ended).is_some() {}
+        if began < ended {
+            self.recent.push_back((ended, bytes as f64 / (ended - began).as_secs_f64()));
+        }
+    }
+}
+
 /// What has moved where, for one model.
 #[derive(Clone, Default)]
 pub struct Account {
@@ -53,6 +72,8 @@ pub struct Account {
     pub last_read: FxHashMap<(usize, ChunkId), (HostId, HostId, Time)>,
     /// By rack: for how many more chunks it has logged a proof than it has read again.
     pub proven: FxHashMap<usize, u64>,
+    /// By rack and chunk: its last read was cancelled for being outpaced.
+    pub outpaced: FxHashSet<(usize, ChunkId)>,
     pub read_bytes: u64,
     pub needless_bytes: u64,
     /// By rack: held there since it came in.
@@ -157,6 +178,25 @@ impl World<'_> {
         }
     }
 
+    /// A read may be cancelled once it has run for 2 s at under a twentieth of what another host of its rack is getting.
+    /// That excuses one more read of that chunk.
+    pub fn check_cancelled(
+        &mut self,
+        (host, reader): (HostId, HostId),
+        (model, chunk): (ModelId, ChunkId),
+        got: u64,
+    ) {
+        let Some(&began) = self.hosts[host].copies[model].read_since.get(&chunk) else { return };
+        let (now, rack) = (self.agenda.now, self.network.rack_of[reader]);
+        let mates = (0..self.hosts.len()).filter(|&it| it != reader && self.network.rack_of[it] == rack);
+        let mut rates =
+            mates.flat_map(|it| &self.hosts[it].read_rates.recent).filter(|it| now < it.0 + FRESH);
+        let own = got as f64 / (now - began).as_secs_f64();
+        if began + ms(2000) <= now && rates.any(|(_, rate)| own < rate * FAILED_SHARE) {
+            self.accounts[model].outpaced.insert((rack, chunk));
+        }
+    }
+
     /// These decisions let a domain read again. With nothing failed each is false, whether or not a second read follows.
     pub fn check_proof(&mut self, host: HostId, model: ModelId, note: &Note, kind: String) {
         if let Note::Proven { chunks: Some(chunks), .. } = note {
@@ -167,7 +207,7 @@ impl World<'_> {
             Note::Seceded { .. }
                 | Note::Starved
                 | Note::Judged { verdict: Health::Failed | Health::Quarantined | Health::Dead, .. }
-        ) || matches!(note, Note::Proven { proof, .. } if proof.cause() != Cause::Dropped);
+        ) || matches!(note, Note::Proven { proof, .. } if !matches!(proof.cause(), Cause::Dropped | Cause::Outpaced(_)));
         if is_proof && !self.has_failures && !self.report.false_proofs.contains(&kind) {
             self.report.false_proofs.push(kind);
         }
@@ -191,7 +231,8 @@ impl World<'_> {
         let is_unproven = last.is_some() && *proven == 0;
         *proven = proven.saturating_sub(last.is_some().into());
         self.report.rereads += u64::from(is_reread);
-        let is_excused = self.has_failures
+        let is_excused = account.outpaced.remove(&(rack, chunk))
+            || self.has_failures
             || last.is_some_and(|(first, borrower, at)| self.overdue.get(&(first, borrower)) >= Some(&at));
         if let Some((first, borrower, at)) = last.filter(|_| is_reread && !is_excused) {
             let has_it = |id: &HostId| self.hosts[*id].copies[model].have.contains(chunk);

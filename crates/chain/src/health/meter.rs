@@ -295,6 +295,7 @@ impl Meter {
             in_flight: self.inward.in_flight(),
             lending: (self.lending.0 > 0).then(|| (self.lending.0, now.saturating_sub(self.lending.1))),
             arrived: (self.arrived_bytes as f64 * gain) as u64,
+            read_bytes: 0,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),
             has_paused: self.inflow.has_paused(now),

@@ -36,6 +36,8 @@ pub struct Traffic {
     pub lending: Option<(u64, Time)>,
     /// Bytes that have ever arrived.
     pub arrived: u64,
+    /// Those that have ever come from storage, with what we read for others. Whoever reads the meter adds them.
+    pub read_bytes: u64,
     /// What has arrived in the last second or so, if something was on its way all that time.
     pub inflow: Option<f64>,
     /// The same, if it came evenly. Only that can show that a link has fallen.

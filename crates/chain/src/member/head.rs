@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{depth::Depth, runs};
+use super::{depth::Depth, read_meter, runs};
 use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
@@ -31,8 +31,6 @@ const MAX_READS: usize = 512;
 const READ_BYTES: f64 = (4 << 20) as f64;
 /// Only our own reads go beyond this, and only to make up for the store's delay. A lender holds each in its own memory.
 const USUAL_MAX_READS: usize = 64;
-/// Promise 5's twentieth, with a margin for bytes that come in bursts.
-const FALLEN_STORAGE: f64 = 1.0 / 25.0;
 
 pub struct Head {
     permit: Permit,
@@ -57,8 +55,6 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// When our own storage last gave us a chunk.
     read_at: Option<Time>,
-    /// The most bytes a second that it has sustained.
-    peak_rate: f64,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
     /// Bytes a second that we may read, whatever cap the permit has.
@@ -86,6 +82,8 @@ struct Channel {
     /// See [`Plan::lender_peaks`](crate::talk::Plan::lender_peaks). We are told only of lenders in our domain.
     peak: u64,
     is_loading: bool,
+    /// See [`Plan::outpaced`](crate::talk::Plan::outpaced).
+    is_outpaced: bool,
     /// The last read under a cap: since when it is being paid for, and its length.
     owed: (Time, u32),
 }
@@ -144,7 +142,6 @@ impl Default for Head {
             is_resting: false,
             checked: None,
             read_at: None,
-            peak_rate: 0.0,
             backlogged: None,
         }
     }
@@ -172,6 +169,26 @@ impl Head {
         for &(lender, peak) in peaks {
             if let Some(channel) = self.channels.get_mut(&Source::Lender(lender)) {
                 (channel.peak, channel.is_loading) = (peak.unwrap_or(0), peak.is_none());
+            }
+        }
+    }
+
+    pub fn set_outpaced(&mut self, outpaced: &[Addr], me: Addr) {
+        for (source, channel) in &mut self.channels {
+            channel.is_outpaced =
+                outpaced.contains(if let Source::Lender(lender) = source { lender } else { &me });
+        }
+    }
+
+    /// Stops the reads that an outpaced node has had for long, to be granted afresh.
+    pub fn cancel_outpaced(&mut self, lines: &mut Lines) {
+        for (&source, channel) in self.channels.iter().filter(|(_, it)| it.is_outpaced) {
+            // A slow lender is better than none.
+            let may_cancel = source == Source::Storage || !self.needs_lenders();
+            for (chunk, asked) in channel.window.chunks().filter(|_| may_cancel) {
+                if lines.waited(asked) >= read_meter::SPAN && self.abandoned.insert(chunk) {
+                    lines.act(Action::AbortRead(source, chunk));
+                }
             }
         }
     }
@@ -354,14 +371,15 @@ impl Head {
         traffic: &Traffic,
         lines: &mut Lines,
     ) -> u32 {
-        let (now, use_lenders) = (lines.now, use_lenders && (self.only_borrows || !self.has_fallen));
+        let (now, must_borrow) = (lines.now, !self.may_use(Source::Storage, false));
+        let use_lenders = use_lenders && (must_borrow || !self.has_fallen);
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         self.is_resting &= !self.must_check() && self.windows().any(|window| !window.is_empty());
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         let useful = needs.part.select(self.granted.without(&needs.have));
         self.returned.add_all(&self.granted.without(&useful));
         self.granted = useful;
-        if self.only_borrows && self.permit.lenders.is_empty() {
+        if must_borrow && self.permit.lenders.is_empty() {
             self.give_back();
         }
         while let Some(chunk) = self
@@ -377,7 +395,7 @@ impl Head {
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
             // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
-            let spoilt = if self.only_borrows { self.own_reads().0.bytes() } else { 0.0 };
+            let spoilt = if must_borrow { self.own_reads().0.bytes() } else { 0.0 };
             let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
             let has_time = traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64();
             // A window that opened while storage was crowded keeps its own queue, so only a lender can show that more is to be had.
@@ -504,17 +522,6 @@ impl Head {
         }
     }
 
-    /// Whether our way to storage has room for only a sliver of what it has carried. Our own reads must be all that is
-    /// coming, so no queue of ours explains it. They may be many, and each may take under 5 s by itself.
-    pub fn has_storage_fallen(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let own = self.own_reads().0;
-        let is_alone = own.bytes() >= traffic.in_flight as f64 && traffic.lending.is_none();
-        is_alone
-            && own.oldest().is_some_and(|(_, asked)| lines.waited(asked) > PROOF)
-            && !lines.is_lagging()
-            && traffic.steady_inflow.is_some_and(|rate| rate < self.peak_rate * FALLEN_STORAGE)
-    }
-
     /// What we are reading when our link falls is better read by others, and its queue keeps us from saying so.
     pub fn set_fallen(&mut self, has_fallen: bool, has_peers: bool, lines: &mut Lines) {
         self.has_fallen = has_fallen;
@@ -557,9 +564,7 @@ impl Head {
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
             if source == Source::Storage {
-                // A shaper passes a lone chunk in a flash, and a bunch flatters a rate.
-                let sustained = channel.window.speed(now).min(channel.window.rate(memory, now));
-                (self.read_at, self.peak_rate) = (Some(now), self.peak_rate.max(sustained));
+                self.read_at = Some(now);
             }
             return None;
         }
@@ -590,15 +595,19 @@ impl Head {
         None
     }
 
+    fn needs_lenders(&self) -> bool {
+        self.only_borrows || self.own_failures() > 0
+    }
+
     fn may_use(&self, source: Source, use_lenders: bool) -> bool {
+        let Channel { was_overdue, is_outpaced, .. } = self.channels[&source];
         match source {
             Source::Lender(addr) => {
-                let is_needed = || self.only_borrows || self.own_failures() > 0;
                 use_lenders
                     && self.permit.lenders.contains(&addr)
-                    && (!self.channels[&source].was_overdue || is_needed())
+                    && (!(was_overdue || is_outpaced) || self.needs_lenders())
             }
-            _ => !self.only_borrows,
+            _ => !self.only_borrows && !is_outpaced,
         }
     }
 
@@ -642,7 +651,7 @@ impl Head {
         let own = &self.channels[&Source::Storage];
         let is_on_trial =
             own.backoff.failures() > 0 && needs.first.as_ref().is_some_and(|it| it.contains(chunk));
-        !self.only_borrows
+        self.may_use(Source::Storage, false)
             && (is_on_trial || own.window.chunks().all(|(other, _)| !needs.part.contains(other)))
             && own.window.chunks().map(|(_, asked)| asked).max().is_some_and(|asked| asked + LATE_READ < now)
             && !is_full([&own.window], USUAL_MAX_READS)

@@ -85,6 +85,7 @@ impl Load {
             self.downloader.set_feeds(&plan.feeds, &plan.imports, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
             self.head.set_lender_peaks(&plan.lender_peaks);
+            self.head.set_outpaced(&plan.outpaced, lines.me);
             // If our own link has fallen too, nothing would come any sooner.
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
             self.is_condemned = plan.fallen == [lines.me];
@@ -261,6 +262,7 @@ impl Load {
             self.head.abort_borrowing(|_| true, lines);
         }
         self.head.contest(traffic, lines);
+        self.head.cancel_outpaced(lines);
         self.head.recall_overdue(self.is_running, lines);
         let ((reads, granted), none) = (self.head.own_reads(), ChunkSet::default());
         self.downloader.tick(
@@ -342,7 +344,6 @@ impl Load {
                 || (traffic.has_seen_jam
                     && !traffic.may_be_sending
                     && fallen().any(|up| up.feed.distance == 0 && lines.could_fill(up.feed.from))),
-            has_storage_fallen: self.head.has_storage_fallen(traffic, lines),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
             is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own

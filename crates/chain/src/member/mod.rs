@@ -8,6 +8,7 @@ mod gauge;
 mod head;
 mod load;
 mod manifest_fetcher;
+mod read_meter;
 mod runs;
 mod self_test;
 
@@ -16,7 +17,12 @@ use std::mem;
 use chainload_model::{ChunkId, ChunkSet};
 
 use self::{
-    blame::OwnBlame, canvass::Canvass, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher,
+    blame::OwnBlame,
+    canvass::Canvass,
+    gauge::Gauge,
+    load::Load,
+    manifest_fetcher::ManifestFetcher,
+    read_meter::{ReadMeter, Reads},
     self_test::SelfTest,
 };
 use crate::{
@@ -70,6 +76,7 @@ pub struct Member {
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<(Time, Proof)>,
     complaints: Complaints,
+    read_meter: ReadMeter,
     self_test: SelfTest,
     pub gauge: Gauge,
     pub canvass: Canvass,
@@ -139,6 +146,7 @@ impl Member {
 
     /// The chunk was read from storage here.
     pub fn spend(&mut self, chunk: ChunkId, lines: &mut Lines) {
+        self.read_meter.has_read = true;
         if self.spent.insert(chunk) | self.unread.remove(chunk) {
             self.follower.news.spent.insert(chunk);
             self.follower.news.unread.remove(chunk);
@@ -393,6 +401,8 @@ impl Member {
             self.handle_lapse(lines);
         }
 
+        let rate = self.read_meter.tick(self.traffic.read_bytes, self.reads(lines), lines.now);
+        self.follower.set_read_rate(rate);
         self.cut_off_until.take_if(|(until, _)| *until < lines.now);
         let Traffic { speed, receiving, peaks, is_trickling, may_be_sending, has_fallen, .. } = self.traffic;
         let stats = LinkStats {
@@ -584,6 +594,16 @@ impl Member {
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
+    }
+
+    /// Our own reads of storage, or else those that we make for others.
+    fn reads(&self, lines: &Lines) -> Option<Reads> {
+        let own = self.load.as_ref().map(|load| load.head.own_reads().0);
+        let own = own.and_then(|it| Some((it.bytes() as u64, it.oldest()?.1)));
+        let lent = self.traffic.lending.map(|(bytes, age)| (bytes, lines.now.saturating_sub(age)));
+        let (bytes, since) = own.or(lent)?;
+        let is_crowded = self.traffic.in_flight > bytes || self.traffic.is_jammed;
+        Some(Reads { bytes, age: lines.waited(since), is_crowded })
     }
 
     /// Returns whether the load is to fail now.

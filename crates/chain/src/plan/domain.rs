@@ -6,7 +6,11 @@ use std::mem;
 use chainload_model::ChunkSet;
 
 use super::{
-    grants::{permits, recruiting::Recruiting},
+    grants::{
+        permits,
+        read_rates::{ReadRates, Scope},
+        recruiting::Recruiting,
+    },
     roster::Roster,
     topology::{border::Border, layout::Layout},
 };
@@ -110,8 +114,8 @@ impl DomainPlanner {
         lines: &mut Lines,
     ) -> bool {
         if is_tick {
-            self.roster.has_no_upstream = self.route.primaries().next().is_none();
             self.roster.tick(lines);
+            self.review_read_rates(lines);
             self.has_declined = false;
             self.follower.set_stats(self.stats());
             self.follower.pace = self.pace();
@@ -231,6 +235,17 @@ impl DomainPlanner {
             Command::Recruit => (self.is_recruited, self.roster.is_dirty) = (true, true),
             Command::Plan(_) | Command::Covered { .. } | Command::Lend(..) => {}
         }
+    }
+
+    fn review_read_rates(&mut self, lines: &mut Lines) {
+        let Route { permit, ways, .. } = &self.route;
+        let has_sole_permit = permit.heads == 1 && permit.lenders.is_empty() && ways.is_empty();
+        let scope = Scope { lenders: self.stealing.then_some(&permit.lenders), has_sole_permit };
+        for addr in ReadRates::review(&mut self.roster, scope) {
+            self.roster.note_outpaced(addr, lines);
+        }
+        let heads = self.layout.plans.iter().filter(|(_, plan)| plan.permit.heads > 0);
+        self.follower.set_read_rate(self.roster.read_rates.best(heads.map(|(&addr, _)| addr)));
     }
 
     fn set_route(&mut self, route: Route) {

@@ -15,6 +15,7 @@ use super::{
         hedges::{Hedges, Taker},
         inquiry::{Hope, Inquiry, Missing},
         permits,
+        read_rates::{ReadRates, Scope},
         recruiting::{Need, Recruiting},
         share::Share,
         turns::Turns,
@@ -106,6 +107,8 @@ impl FleetPlanner {
     pub fn poll(&mut self, is_tick: bool, seats: &[Addr], lines: &mut Lines) -> bool {
         if is_tick {
             self.roster.tick(lines);
+            let scope = Scope { lenders: None, has_sole_permit: self.share.budget.readers == 1 };
+            ReadRates::review(&mut self.roster, scope);
         }
         let is_wanted = self.roster.entries.values().any(|entry| entry.state.want != Want::Nothing);
         let was_calling = !self.roster.roll_call.is_over() || !self.roster.roll_call.is_complete();

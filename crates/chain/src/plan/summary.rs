@@ -47,7 +47,6 @@ impl DomainPlanner {
             is_stalled: is_trickling
                 && (total as f64) < peaks.uplink as f64 * FALLEN
                 && importers().any(|stats| stats.is_import_stalled),
-            has_storage_fallen: false,
             is_import_stalled: false,
             receiving: most(|stats| stats.receiving),
             has_backlog,

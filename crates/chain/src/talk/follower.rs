@@ -4,7 +4,9 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{Command, ConnId, FollowerState, Lines, LinkStats, Message, Report, election::Election};
+use super::{
+    Command, ConnId, FollowerState, Lines, LinkStats, Message, ReadRate, Report, election::Election,
+};
 use crate::{
     Addr, Directory, Level, Note, Part, Proof, Time,
     timing::{IDLE_BEAT, PENALTY, PROOF},
@@ -22,6 +24,7 @@ pub struct Follower {
     alone_until: Option<(Time, Proof)>,
     told: FollowerState,
     reported_stats: LinkStats,
+    reported_rate: Option<ReadRate>,
     reported: Time,
     /// Builds up until the next report.
     pub news: Report,
@@ -147,7 +150,7 @@ impl Follower {
 
     pub fn join(&mut self, state: FollowerState, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
         (self.news, self.has_asked, self.told) = (Report::default(), false, state.clone());
-        (self.reported_stats, self.is_dismissed) = (LinkStats::default(), false);
+        (self.reported_stats, self.reported_rate, self.is_dismissed) = Default::default();
         let (level, follower, state) = (self.level, lines.me, state.into());
         self.send(Message::Join { level, follower, state, have, permit, spent }, lines);
     }
@@ -198,6 +201,18 @@ impl Follower {
             .any(|(old, new)| old.abs_diff(new) > old / 8);
         if has_moved || flags(self.reported_stats) != flags(new) {
             (self.reported_stats, self.news.stats) = (new, Some(new));
+        }
+    }
+
+    /// The same for a quarter.
+    pub fn set_read_rate(&mut self, new: Option<ReadRate>) {
+        let flags = |it: ReadRate| (it.is_timed, it.is_fresh, it.at_most.map(|most| most.has_paused));
+        let rate = |it: ReadRate| it.at_most.map_or(it.rate, |most| most.rate);
+        let is_known = self.reported_rate.zip(new).is_some_and(|(old, new)| {
+            flags(old) == flags(new) && rate(old).abs_diff(rate(new)) <= rate(old) / 4
+        });
+        if !is_known {
+            (self.reported_rate, self.news.read_rate) = (new, new);
         }
     }
 

@@ -287,6 +287,7 @@ pub struct Report {
     pub errands: ChunkSet,
     /// What a whole chunk from storage has lately taken it. Every report says so, and it is no news by itself.
     pub pace_ms: Option<u32>,
+    pub read_rate: Option<ReadRate>,
     /// It has now answered this many more censuses.
     pub answers: u32,
     /// It would like this many chunks to read from storage.
@@ -294,6 +295,26 @@ pub struct Report {
     /// They must lie in this.
     #[serde(skip)]
     pub ask_of: Part,
+}
+
+/// Bytes a second that a follower gets from storage, for itself or for others, and for all versions together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReadRate {
+    /// Over its last seconds of reading.
+    pub rate: u64,
+    pub at_most: Option<AtMost>,
+    /// It has read for long enough that the rate is no understatement.
+    pub is_timed: bool,
+    /// It was reading a moment ago.
+    pub is_fresh: bool,
+}
+
+/// A read has lately run for 2 s, while all of them together got no more than this.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AtMost {
+    pub rate: u64,
+    /// For a while they got nothing, as when it is another's turn at a link that they share.
+    pub has_paused: bool,
 }
 
 /// How a follower's link is doing, for all versions together. Speeds are bytes a second.
@@ -313,8 +334,6 @@ pub struct LinkStats {
     pub may_be_sending: bool,
     /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
     pub has_fallen: bool,
-    /// Its reads of storage are seconds old, and come at a sliver of the rate that they had in this load.
-    pub has_storage_fallen: bool,
     /// It trickles while an upstream in its domain has more for it, and distance does not explain that.
     pub is_stalled: bool,
     /// The same for an upstream in another domain. The narrow link may then be one that the whole domain shares.
@@ -388,6 +407,9 @@ pub struct Plan {
     /// of their own shares the link.
     #[serde(with = "bounds::few")]
     pub lender_peaks: Vec<(Addr, Option<u64>)>,
+    /// Members that read storage far more slowly than another. Their reads are cancelled, and they begin no more.
+    #[serde(with = "bounds::few")]
+    pub outpaced: Vec<Addr>,
     pub permit: Permit,
 }
 

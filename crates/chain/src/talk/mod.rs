@@ -13,8 +13,8 @@ pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
 pub use lines::{Hearing, Lines, Role};
 pub use message::{
-    Blame, Command, ConnId, Exit, Feed, FollowerState, Lack, LinkStats, Message, Offer, Permit, Plan, Report,
-    Route, Standing, Way,
+    AtMost, Blame, Command, ConnId, Exit, Feed, FollowerState, Lack, LinkStats, Message, Offer, Permit, Plan,
+    ReadRate, Report, Route, Standing, Way,
 };
 pub use proxy::Proxy;
 pub use roll::{Answer, Coverage, Key, Listing, Reply, Roll, Ticket};

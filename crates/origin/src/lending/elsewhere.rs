@@ -6,7 +6,7 @@
 use std::{pin::pin, time::Duration};
 
 use chainload_model::{Chunk, Digest};
-use chainload_store::{Location, Store, StoreError};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Location, Store, StoreError, Stretch};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
@@ -27,7 +27,12 @@ pub async fn read(
     let answers =
         async |path: &str, limit| matches!(timeout(limit, store.read(path, offset, 1)).await, Ok(Ok(_)));
     let others = Vec::from_iter(places.iter().filter(|it| it.path_of(file) != path));
-    let read = store.read(&path, offset, len);
+    let read = async {
+        // `len` may be a peer's word.
+        let room = Vec::with_capacity(len.min(DEFAULT_CHUNK_BYTES) as usize);
+        let (bytes, outcome) = store.read_into(&Stretch::raw(path.clone(), offset, len), room).await;
+        outcome.map(|()| bytes)
+    };
     if others.is_empty() {
         return read.await;
     }

@@ -28,7 +28,7 @@ use chainload_origin::{
     manifests::fetch_manifest,
 };
 use chainload_registry::View;
-use chainload_traffic::{Count, NodeTraffic, Supplier};
+use chainload_traffic::{Count, Supplier};
 use chainload_transport::{Job, Transport, debts::Stopwatch};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -124,7 +124,7 @@ impl Session {
             Default::default(),
         );
         // The first knock comes before the first tick, and a jammed agent must not answer it.
-        let traffic = context.traffic.link.traffic(version, &node, &context.traffic.counters);
+        let traffic = context.traffic_for(version, &node);
         node.handle(Default::default(), Event::Traffic(traffic));
         let status = TransferStatus {
             version,
@@ -200,8 +200,7 @@ impl Session {
             let speakers = self.lines.hear(&mut watch, |event| self.node.handle(self.began.elapsed(), event));
             watch = watch.or_else(|| is_tick.then(Stopwatch::start));
             if is_tick {
-                let NodeTraffic { link, counters, .. } = &*self.context.traffic;
-                self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
+                self.tell(Event::Traffic(self.context.traffic_for(self.status.version, &self.node)));
                 self.tell(Event::Tick);
                 ticks = (ticks + 1) % CHORE_TICKS;
                 if ticks == 0 && !self.do_chores(&inputs) {

@@ -50,6 +50,10 @@ pub struct Host {
     pub bytes_from_mates: FxHashMap<HostId, u64>,
     /// The same, with the parts of chunks that are on their way or were given up.
     pub arrived_bytes: u64,
+    /// The chunks that it has begun to read from storage, less what it gave up.
+    pub read_bytes: u64,
+    /// When its last read landed, and its best rates of late.
+    pub read_rates: crate::promises::ReadRates,
     pub meter: Meter,
     /// Those on which it has read storage for others.
     pub lent_streams: std::collections::BTreeSet<u64>,
@@ -64,6 +68,8 @@ pub struct Copy {
     pub has_manifest: bool,
     pub have: ChunkSet,
     pub coming: ChunkSet,
+    /// When it last asked for each chunk to be read from storage.
+    pub read_since: FxHashMap<ChunkId, Time>,
     /// What its last node had read from storage.
     pub spent: ChunkSet,
     /// Since when a reader has been waiting.
@@ -308,14 +314,17 @@ impl World<'_> {
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
         self.count_arrivals(host);
-        let lending = self.count_lending(host);
+        let (lending, read_bytes) = (self.count_lending(host), self.count_read(host));
         self.hosts[host].meter.note_lending(lending, self.agenda.now);
         let agent = &mut self.hosts[host];
         let ran = self.report.traffic[host].cpu.div_f64(self.scenario.fleet.cores.unwrap_or(1.0));
         agent.meter.note_cpu(|| [ran, Time::ZERO], self.agenda.now);
         agent.meter.note_arrived(agent.arrived_bytes, self.agenda.now);
         let node = &agent.copies[model].transfer.as_ref().expect("the node is awake").node;
-        node.consult(&mut agent.meter, self.manifests[model].digest(), self.agenda.now)
+        Traffic {
+            read_bytes,
+            ..node.consult(&mut agent.meter, self.manifests[model].digest(), self.agenda.now)
+        }
     }
 
     /// Whether a fetch from there crosses the host's uplink.

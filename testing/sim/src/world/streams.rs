@@ -95,6 +95,7 @@ impl<'a> World<'a> {
             self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
             let now = self.agenda.now;
             self.stream(number).unanswered.insert(chunk, now);
+            self.hosts[host].copies[model].read_since.extend(is_read.then_some((chunk, now)));
             if let Some(lender) = self.streams[&number].from.filter(|_| self.needs_grant(number)) {
                 self.stream(number).ungranted.insert(chunk);
                 self.agenda.after(
@@ -171,10 +172,13 @@ impl<'a> World<'a> {
         let (cargo, now, stream) = (Cargo::Chunk(chunk), self.agenda.now, self.stream(number));
         let waiting =
             stream.waiting.iter().position(|it| *it == cargo).and_then(|at| stream.waiting.remove(at));
+        let reader = stream.from.unwrap_or(host);
         if stream.unanswered.remove(&chunk).is_some() || waiting.is_some() {
             if self.is_path_open(&self.streams[&number]) {
-                self.serve(number, cargo);
+                let flight = self.serve(number, cargo);
+                self.hosts[reader].read_bytes -= flight.read.map_or(0, |_| flight.bytes as u64);
             }
+            self.check_cancelled((host, reader), (model, chunk), 0);
         } else if let Some(at) = stream.flying.iter().position(|it| it.cargo == cargo) {
             // Alone on a stream that is dropped, it gives back what it had yet to send.
             let flight = stream.flying.remove(at);
@@ -242,13 +246,17 @@ impl<'a> World<'a> {
             return self.schedule_poll(number);
         }
         let arrived = stream.flying.pop_front_if(|flight| is_open || flight.outcome == Outcome::Failed);
-        let Stream { to, model, source, is_inquiry, .. } = *stream;
+        let Stream { to, from, model, source, is_inquiry, .. } = *stream;
         if arrived.is_some() || stream.flying.len() + stream.waiting.len() == 0 {
             stream.stalled_since = None;
         } else if *stream.stalled_since.get_or_insert(now) + Node::STALL < now {
             return self.break_stream(number);
         }
         self.launch(number);
+        if let Some(Flight { read: Some(read), bytes, earliest, .. }) = &arrived {
+            let ended = self.network.due(read).min(now);
+            self.hosts[from.unwrap_or(to)].read_rates.handle_read(*bytes, (*earliest, ended));
+        }
         self.hosts[to].arrived_bytes += arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
         if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
             self.hosts[to].copies[model].failures_seen.push((failure.clone(), now));
@@ -316,6 +324,16 @@ impl<'a> World<'a> {
         flights.filter(|it| it.read.as_ref().is_some_and(is_unread)).map(|it| it.bytes as u64).sum()
     }
 
+    /// The bytes of chunks that have ever come to the host from storage.
+    pub(super) fn count_read(&self, host: HostId) -> u64 {
+        let transfers = self.hosts[host].copies.iter().filter_map(|copy| copy.transfer.as_ref());
+        let own = transfers.filter_map(|it| it.streams.get(&key_of(Source::Storage)));
+        let flights = own.chain(&self.hosts[host].lent_streams).flat_map(|it| &self.streams[it].flying);
+        let reads = flights.filter(|it| it.cargo != Cargo::Manifest).filter_map(|it| it.read.as_ref());
+        let unread: usize = reads.map(|it| self.network.unsent(it, self.agenda.now)).sum();
+        self.hosts[host].read_bytes.saturating_sub(unread as u64)
+    }
+
     fn add_stream(&mut self, to: HostId, model: ModelId, source: Source) -> u64 {
         let ((reads_storage, from), number) = (key_of(source), self.next_number());
         let stream = Stream {
@@ -347,6 +365,8 @@ impl<'a> World<'a> {
         for flight in &mut stream.flying {
             let Flight { cargo, read, hop, bytes, .. } =
                 std::mem::replace(flight, Flight::failed(flight.cargo, now));
+            let (reader, was_read) = (stream.from.unwrap_or(stream.to), read.is_some());
+            let got = read.as_ref().map_or(0, |it| bytes.saturating_sub(self.network.unsent(it, now))) as u64;
             let [unread, unsent] =
                 [read, hop].map(|it| it.map_or(0, |it| self.network.refund(it, now) as u64));
             // The accounts are in raw bytes.
@@ -354,7 +374,12 @@ impl<'a> World<'a> {
             // A lender cannot have passed on what it had not read.
             let unreceived = unread.max(unsent);
             self.received_bytes -= unreceived;
-            if let Cargo::Chunk(_) = cargo {
+            if let Cargo::Chunk(chunk) = cargo {
+                if was_read {
+                    self.hosts[reader].read_bytes =
+                        self.hosts[reader].read_bytes.saturating_sub(bytes as u64 - got);
+                    self.check_cancelled((stream.to, reader), (stream.model, chunk), got);
+                }
                 self.accounts[stream.model].read_bytes -= unread;
                 self.uplink_bytes[rack] -= if is_remote { unreceived } else { unread };
                 sites.iter().for_each(|&site| self.site_bytes[site] -= unreceived);
@@ -517,6 +542,7 @@ impl<'a> World<'a> {
             if let Some(chunk) = chunk {
                 self.check_read(to, reader, model, chunk);
                 self.count_readers(number, reader);
+                self.hosts[reader].read_bytes += bytes as u64;
                 self.hosts[reader].read_storage_at = Some(now);
                 let rack = self.network.rack_of[to];
                 self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);

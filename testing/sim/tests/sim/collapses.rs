@@ -197,9 +197,7 @@ fn a_collapsed_lender_that_has_never_carried_anything_is_not_waited_for() {
     scenario.starved *= 5;
     let alone = scenario.models[0].bytes as f64 / scenario.fleet.storage_per_node;
     let took = play(scenario.at(2.0, load(1))).iter().map(|it| it.slowest(false)).fold(0.0, f64::max);
-    known_bug("P6i", "held up", || {
-        assert!(took <= alone + 10.0, "held up: {took:.1} s, for {alone:.1} alone")
-    });
+    assert!(took <= alone + 10.0, "held up: {took:.1} s, for {alone:.1} alone");
 }
 
 /// The index's lines outlast a load.

@@ -1,7 +1,5 @@
 //! Promise 11: one host's way to storage is slow, and its link to its peers is sound.
 
-use chainload_abilities::known_bug;
-
 use super::*;
 
 const LIMIT_SECONDS: f64 = 10.0;
@@ -63,7 +61,23 @@ fn storage_that_is_slow_for_everyone_is_read_once_although_some_racks_draw_only_
 
 #[test]
 fn a_slow_reader_holds_up_nobody_in_a_fleet_of_one_rack() {
-    known_bug("P23", "held up", || assert_prompt(0.01, fleet(&[4], 4096)));
+    assert_prompt(0.01, fleet(&[4], 4096));
+}
+
+/// Promise 5 forbids the second read that this would need.
+#[test]
+fn a_reader_at_a_nineteenth_holds_up_nobody() {
+    chainload_abilities::known_bug("P23", "held up", || assert_prompt(1.0 / 19.0, fleet(&[4], 4096)));
+}
+
+/// It was quick in its last load, and has since been idle.
+#[test]
+fn a_reader_that_is_slow_in_its_second_load_holds_up_nobody() {
+    let mut scenario = fleet(&[4], 4096).at(59.0, for_good(Who::Host(1), Fault::SlowStorage(0.01)));
+    scenario.models.push(scenario.models[0]);
+    for report in play(scenario.at(60.0, Step::Load(Who::All, 1))) {
+        assert!(report.slowest(false) < 12.0 && report.storage_copies < 1.05, "{report}");
+    }
 }
 
 /// It then has the reads in flight that suited its earlier rate, and each takes it 5 s by itself.
@@ -103,10 +117,10 @@ fn a_way_to_storage_that_drops_to_a_fifteenth_is_waited_for() {
 fn a_slow_reader_does_not_keep_the_only_permit() {
     let mut scenario = fleet(&[2, 2], 128);
     scenario.fleet.readers = 1;
-    known_bug("P23", "held up", || assert_prompt(0.05, scenario));
+    assert_prompt(0.05, scenario);
 }
 
 #[test]
 fn a_slow_reader_holds_up_nobody_in_a_rack_of_sixteen() {
-    crate::orders::known_bug_in_some_round("N9", "held up", || assert_prompt(0.01, fleet(&[16], 4096)));
+    orders::in_every_round(2, || assert_prompt(0.01, fleet(&[16], 4096)));
 }

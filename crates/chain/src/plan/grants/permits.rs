@@ -30,6 +30,10 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
     if loaders.iter().any(|entry| entry.state.may_grant && entry.state.storage_failures < UNABLE) {
         loaders.retain(|entry| entry.state.may_grant);
     }
+    let is_quick = |entry: &Entry| !roster.read_rates.goes_last(entry.addr);
+    let quick = loaders.iter().filter(|entry| is_quick(entry) && entry.state.storage_failures == 0);
+    let covered = Part::union(quick.map(|entry| &entry.state.part));
+    loaders.retain(|entry| is_quick(entry) || !covered.covers(&entry.state.part));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
     loaders.sort_by_cached_key(|entry| (entry.state.storage_failures, entry.lot()));

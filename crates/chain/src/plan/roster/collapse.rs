@@ -29,16 +29,7 @@ impl Roster {
                 queue.delay >= least && crawl.shows_fall(rate, it.stats.peaks.link, queue)
             })
         };
-        links.filter(is_proof).map(|(addr, ..)| addr).chain(self.fallen_reader()).collect()
-    }
-
-    /// The last who is still reading, if its way to storage has fallen and another could take over. While others read or
-    /// import, they may be why it gets little.
-    fn fallen_reader(&self) -> Option<Addr> {
-        let fallen = self.present().find(|it| self.has_no_upstream && it.stats.has_storage_fallen)?;
-        let mut others = self.present().filter(|it| it.addr != fallen.addr);
-        let is_last = !others.clone().any(|it| self.grants.is_reading(it.addr));
-        (is_last && others.any(|it| it.state.loaders > 0 && it.is_able())).then_some(fallen.addr)
+        links.filter(is_proof).map(|(addr, ..)| addr).collect()
     }
 
     /// Those who take seconds over a chunk, on links far slower than another's. That is no failure. But a domain that has

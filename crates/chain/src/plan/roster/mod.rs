@@ -25,7 +25,7 @@ use crate::{
     Addr, Level, Note, Part, Proof, Source, Time, Want,
     health::{Grade, Health, SLOW},
     lot,
-    plan::grants::table::GrantTable,
+    plan::grants::{read_rates::ReadRates, table::GrantTable},
     talk::{Command, ConnId, FollowerState, Lines, LinkStats, Message, Report, Role},
 };
 
@@ -63,11 +63,10 @@ pub struct Roster {
     written_off: BTreeMap<Addr, (Proof, ChunkSet)>,
     /// Why we plan for our own node alone.
     pub why_alone: Option<Proof>,
-    /// No other domain feeds ours, so none would [hedge](crate::plan::grants::hedges) its late reads.
-    pub has_no_upstream: bool,
     /// From this node's own manifest, which no follower's word can outweigh.
     pub true_count: Option<u32>,
     pub grants: GrantTable,
+    pub read_rates: ReadRates,
     /// What followers have read under a cap. A domain's planner takes it, to pass it on.
     pub capped_bytes: u64,
     /// Reads that followers have called late, until the planner takes them.
@@ -414,6 +413,7 @@ impl Roster {
         // A plan tells a head its lenders' peak rates.
         let is_lender = self.level == Level::Domain && !entry.state.lenders.is_empty();
         self.is_dirty |= is_lender && !had_peak && entry.stats.peaks.link > 0;
+        report.read_rate.inspect(|&rate| self.read_rates.handle_rate(entry.addr, rate));
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.state.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();
@@ -455,6 +455,7 @@ impl Roster {
             self.by_conn.remove(&entry.conn);
             lines.close(entry.conn);
         }
+        self.read_rates.forget(addr);
         self.lost.add_all(&self.grants.forget(addr));
         (self.is_dirty, self.must_recount) = (true, true);
         Some(entry)

@@ -154,6 +154,17 @@ impl Roster {
         }
     }
 
+    /// What it gives up is read again for this reason. A lender's reads are in its borrower's grant.
+    pub fn note_outpaced(&mut self, addr: Addr, lines: &mut Lines) {
+        let proof = Proof::new(Verdict(()), Cause::Outpaced(addr));
+        lines.note(Note::Proven { proof, chunks: None });
+        let is_loading = self.entries[&addr].is_loading();
+        if self.written_off.len() < MAX_WRITTEN_OFF {
+            let granted = if is_loading { self.grants.granted_to(addr) } else { self.grants.granted() };
+            self.written_off.entry(addr).or_insert((proof, ChunkSet::default())).1.add_all(&granted);
+        }
+    }
+
     /// If members have found every way out of that domain faulty, or its planner silent.
     pub fn wall(&self, accused: &[Addr], domain: Addr, lines: &Lines) -> Option<Proof> {
         let faulty = Proof::new(Verdict(()), Cause::Faulty(domain));

@@ -21,7 +21,7 @@ use crate::{
         grants::permits,
         roster::{Roster, entry::Entry},
     },
-    talk::{Exit, Feed, MAX_ADDRS, Plan, Route, Way},
+    talk::{Exit, Feed, MAX_ADDRS, MAX_FEW, Plan, Route, Way},
     transfer::FAR_BEHIND,
 };
 
@@ -60,6 +60,7 @@ impl Layout {
         for (addr, plan) in &mut layout.plans {
             plan.feeds.retain(|feed| feed.from != *addr);
             (plan.fallen, plan.permit) = (fallen.clone(), permits.remove(addr).unwrap_or_default());
+            plan.outpaced = roster.read_rates.outpaced.iter().copied().take(MAX_FEW).collect();
         }
         layout
     }
