@@ -1,5 +1,5 @@
 # P25. Versions that storage does not serve keep their share of the cap
-Status: partly fixed
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -13,3 +13,7 @@ With no cap, 2.6 s became 13.4 s beside six.
 **Still open.** The other half is shared equally. Under a low cap a sound version also goes long without a chunk, so taking its rate away could starve it, and dealing that rate twice would pass the cap.
 
 **Test.** In `crates/schedule/tests/budget.rs`, `versions_that_read_nothing_leave_the_readers_to_one_that_can` fails without the fix. `..._the_cap_to_one_that_can` is expected to fail.
+
+## Fixed
+
+There are no shares of the cap any more. A version draws from [one bucket](../one-bucket.md) only to grant, and a stalled one goes last. The test now counts what is paid, and passes.

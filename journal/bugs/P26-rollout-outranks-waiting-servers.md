@@ -1,5 +1,5 @@
 # P26. A rollout outranks waiting servers in the schedule
-Status: open
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -10,3 +10,7 @@ Status: open
 **Attempts.** None was built. A fix needs that count in the members' reports, and a rule that still lets a rollout end on a fleet that is never idle.
 
 **Test.** `python/tests/sources/test_rollout_share.py` is expected to fail with twelve targets, in one of four rounds at least. While three servers waited for their 72 chunks, the rollout read 169 to 214 in nine runs. With one target it read 26 to 33.
+
+## Fixed
+
+Members report whether a reader waits. While servers wait for storage, rollouts have a tenth of the readers and of [the cap](../one-bucket.md). The test passes.

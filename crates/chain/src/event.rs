@@ -25,8 +25,10 @@ pub struct Config {
 pub enum Request {
     /// Answered by [`Event::Roll`].
     Roll(Ticket),
-    /// Answered by [`Event::Budget`]. `None` once there is nothing to read.
+    /// Answered by [`Event::Readers`]. `None` once there is nothing to read.
     Budget(Option<Demand>),
+    /// For so many more bytes of the cap on the rate. Answered by [`Event::Paid`], unless the demand ends first.
+    Pay(u64),
 }
 
 #[derive(Debug)]
@@ -36,7 +38,9 @@ pub enum Event {
     Directory(Arc<Directory>),
     /// See [`Mates`](crate::Mates). Due with each directory.
     FormerMates(Vec<Addr>),
-    Budget(Budget),
+    /// The version's share of those that may read storage.
+    Readers(u32),
+    Paid(u64),
     Roll(Roll),
     /// Due before every tick.
     Traffic(Traffic),

@@ -392,8 +392,13 @@ impl Node {
                 self.lines.is_large_fleet = directory.seats.len() >= LARGE_FLEET;
                 (self.directory, self.due.planners) = (Some(directory), true);
             }
-            Event::Budget(budget) => {
-                self.fleet.iter_mut().for_each(|planner| planner.share.handle_budget(budget));
+            Event::Paid(bytes) => {
+                self.fleet.iter_mut().for_each(|planner| planner.share.purse.handle_paid(bytes, lines.now));
+                self.due.planners = true;
+                return;
+            }
+            Event::Readers(readers) => {
+                self.fleet.iter_mut().for_each(|planner| planner.share.handle_readers(readers));
                 self.due.planners = true;
                 return;
             }

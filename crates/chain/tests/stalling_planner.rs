@@ -25,9 +25,9 @@ fn addr(host: u8) -> Addr {
     ([10, 0, 0, host], 1).into()
 }
 
-fn plan(bytes_per_second: Option<u64>, lenders: Vec<Addr>) -> Command {
+fn plan(lenders: Vec<Addr>) -> Command {
     let Command::Plan(mut plan) = Command::Plan(Default::default()) else { unreachable!() };
-    (plan.permit.heads, plan.permit.bytes_per_second, plan.permit.lenders) = (1, bytes_per_second, lenders);
+    (plan.permit.heads, plan.permit.lenders) = (1, lenders);
     Command::Plan(plan)
 }
 
@@ -83,25 +83,23 @@ fn load(own_cap: Option<u64>, limit: Time, commands: impl Fn(u32) -> Vec<Command
     it
 }
 
-fn a_byte_a_second(second: u32) -> Vec<Command> {
-    if second == 0 { vec![plan(Some(1), Vec::new()), grant(0..CHUNKS)] } else { Vec::new() }
+/// As under a cap of a byte a second.
+fn only_wait(second: u32) -> Vec<Command> {
+    if second == 0 { vec![plan(Vec::new())] } else { vec![Command::Wait] }
 }
 
 #[test]
 fn a_planners_cap_is_not_owed_under_the_next_plan() {
-    let commands = |second| match second {
-        5 => vec![plan(Some(10 << 30), Vec::new())],
-        _ => a_byte_a_second(second),
-    };
-    assert_eq!(load(None, Time::from_secs(4), commands).landed, 1);
+    let commands = |second| if second == 5 { vec![grant(0..CHUNKS)] } else { only_wait(second) };
+    assert_eq!(load(None, Time::from_secs(4), commands).landed, 0);
     assert_eq!(load(None, Time::from_secs(15), commands).landed, CHUNKS);
 }
 
 #[test]
 fn a_starved_load_keeps_to_its_own_cap_and_not_to_its_planners() {
-    let uncapped = load(None, LIMIT, a_byte_a_second);
+    let uncapped = load(None, LIMIT, only_wait);
     assert_eq!(uncapped.landed, CHUNKS);
-    let capped = load(Some(CHUNK_BYTES.into()), LIMIT * 2, a_byte_a_second);
+    let capped = load(Some(CHUNK_BYTES.into()), LIMIT * 2, only_wait);
     assert_eq!(capped.landed, CHUNKS);
     assert!(capped.now > uncapped.now + Time::from_secs(90), "{:?}, {:?}", capped.now, uncapped.now);
 }
@@ -109,7 +107,7 @@ fn a_starved_load_keeps_to_its_own_cap_and_not_to_its_planners() {
 #[test]
 fn lenders_that_never_end_their_reads_do_not_keep_a_load_from_storage() {
     let commands = |second| match second {
-        0 => vec![plan(Some(CHUNK_BYTES.into()), (10..20).map(addr).collect()), grant(0..CHUNKS)],
+        0 => vec![plan((10..20).map(addr).collect()), grant(0..CHUNKS)],
         _ => Vec::new(),
     };
     assert_eq!(load(None, LIMIT, commands).landed, CHUNKS);
@@ -118,7 +116,7 @@ fn lenders_that_never_end_their_reads_do_not_keep_a_load_from_storage() {
 #[test]
 fn a_planner_that_grants_a_chunk_now_and_then_does_not_set_the_pace() {
     let commands = |second: u32| match second % 20 {
-        0 => vec![plan(None, Vec::new()), grant(second / 20..second / 20 + 1)],
+        0 => vec![plan(Vec::new()), grant(second / 20..second / 20 + 1)],
         _ => Vec::new(),
     };
     known_bug("P3b", "it is fed drop by drop", || {

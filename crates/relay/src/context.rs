@@ -42,7 +42,8 @@ impl Context {
     /// What a version's node is told before each tick.
     pub fn traffic_for(&self, version: Digest, node: &Node) -> Traffic {
         let traffic = self.traffic.link.traffic(version, node, &self.traffic.counters);
-        Traffic { read_bytes: self.storage.store.chunk_bytes_read(), ..traffic }
+        let is_prefetch = !self.traffic.background.is_awaited(version);
+        Traffic { is_prefetch, read_bytes: self.storage.store.chunk_bytes_read(), ..traffic }
     }
 
     /// What to tell a session whose manifest has been fetched.

@@ -1,8 +1,10 @@
 //! How the fleet's one [`Budget`] for storage is shared among all the versions that are being read. It does no I/O.
 //!
 //! A [`Schedule`] keeps account of what each version has read. `turns.rs` says which versions read at all, `order.rs` how
-//! many readers each gets, and `width.rs` how many one version can keep busy. All of it is rebuilt within a second or two.
+//! many readers each gets, and `width.rs` how many one version can keep busy. `bucket.rs` pays for their reads under a cap.
+//! All of it is rebuilt within a second or two.
 
+mod bucket;
 mod order;
 mod turns;
 mod width;
@@ -10,6 +12,7 @@ mod width;
 use std::{collections::BTreeMap, time::Duration};
 
 use self::{
+    bucket::Bucket,
     order::Job,
     turns::{Taker, Turn},
     width::Width,
@@ -23,12 +26,10 @@ const LEEWAY: f64 = 1.03;
 const TOGETHER: Duration = Duration::from_secs(2);
 /// A version that has had readers for this long, and no chunk, would make no better use of more.
 const STALLED: Duration = Duration::from_secs(5);
-/// Reading may be this far ahead of the cap before a new version waits.
-const BURST: Duration = Duration::from_secs(1);
-/// Less than a load's backstop waits, while it has reason to hope.
-const MAX_DEBT: Duration = Duration::from_secs(120);
+/// While servers wait for storage, prefetches have one part in this many of it, so that a rollout ends on a busy fleet too.
+const PREFETCH_SHARE: u32 = 10;
 
-/// What may be asked of storage, by the whole fleet or for one version.
+/// What may be asked of storage, by the whole fleet.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Budget {
     pub readers: u32,
@@ -40,6 +41,8 @@ pub struct Budget {
 pub struct Demand {
     /// Those that wait for it.
     pub servers: u32,
+    /// They only prefetch it.
+    pub is_prefetch: bool,
     /// That nobody holds yet. With none left, it only says what was read.
     pub left_bytes: u64,
     /// From storage, so far.
@@ -56,8 +59,7 @@ pub struct Schedule<K> {
     versions: BTreeMap<K, Version>,
     /// For all versions, ever. It is the schedule's clock, so nobody need know how fast storage is.
     read_bytes: u64,
-    /// Read beyond the cap. A reader pays for a chunk only after it has begun it, and so never for its last.
-    debt_bytes: f64,
+    bucket: Bucket<K>,
     width: Width,
     reviewed: Duration,
     is_due: bool,
@@ -74,19 +76,25 @@ struct Version {
     progressed: Duration,
     turn: Turn,
     usage: width::Usage,
-    told: Option<Budget>,
+    /// Its readers.
+    told: Option<u32>,
+    /// Its share of the cap, while all want theirs.
+    weight: f64,
 }
 
 impl<K> Default for Schedule<K> {
     fn default() -> Self {
-        let (versions, read_bytes, debt_bytes, width, reviewed, is_due) = Default::default();
-        Self { versions, read_bytes, debt_bytes, width, reviewed, is_due }
+        let (versions, read_bytes, bucket, width, reviewed, is_due) = Default::default();
+        Self { versions, read_bytes, bucket, width, reviewed, is_due }
     }
 }
 
 impl<K: Ord + Copy> Schedule<K> {
     pub fn set_demand(&mut self, key: K, demand: Option<Demand>, now: Duration) {
-        let Some(demand) = demand else { return self.is_due |= self.versions.remove(&key).is_some() };
+        let Some(demand) = demand else {
+            self.bucket.withdraw(key);
+            return self.is_due |= self.versions.remove(&key).is_some();
+        };
         let (came, turn) = (self.read_bytes, Turn::new(now));
         if !demand.is_brief && !self.versions.contains_key(&key) {
             self.versions.values_mut().filter(|it| now < it.since + TOGETHER).for_each(|it| it.came = came);
@@ -100,6 +108,7 @@ impl<K: Ord + Copy> Schedule<K> {
             turn,
             usage: width::Usage::default(),
             told: None,
+            weight: 1.0,
         };
         let version = self.versions.entry(key).or_insert_with(new);
         let old = std::mem::replace(&mut version.demand, demand);
@@ -109,8 +118,7 @@ impl<K: Ord + Copy> Schedule<K> {
         }
         version.usage.bytes += read as f64;
         self.read_bytes = self.read_bytes.saturating_add(read);
-        self.debt_bytes += read as f64;
-        let shape = |it: Demand| (it.readers, it.is_brief, it.left_bytes == 0);
+        let shape = |it: Demand| (it.readers, it.is_brief, it.is_prefetch, it.left_bytes == 0);
         self.is_due |= version.told.is_none()
             || shape(old) != shape(demand)
             || (old.reading > 0 && demand.reading == 0 && !version.turn.is_on());
@@ -126,64 +134,85 @@ impl<K: Ord + Copy> Schedule<K> {
 
     /// Whether it has nothing to share, and nothing to remember.
     pub fn is_idle(&self) -> bool {
-        self.is_empty() && self.debt_bytes == 0.0
+        self.is_empty() && self.bucket.is_idle()
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
         self.is_due || self.reviewed + REVIEW <= now
     }
 
-    /// Shares out the `whole`, and returns the shares that have changed. A version with no readers must wait.
-    pub fn review(&mut self, whole: Budget, now: Duration) -> Vec<(K, Budget)> {
+    /// The version would like to grant so many more bytes. That replaces any order that it has open.
+    pub fn order(&mut self, key: K, bytes: u64, now: Duration) {
+        self.versions.get(&key).inspect(|it| self.bucket.order(key, bytes, it.weight, now));
+    }
+
+    /// Returns the orders that the cap now covers. It is due often, and after each order.
+    pub fn pay(&mut self, bytes_per_second: f64, now: Duration) -> Vec<(K, u64)> {
+        self.bucket.pay(bytes_per_second, |key| self.versions[&key].is_stalled(now), now)
+    }
+
+    /// Shares out so many readers, and returns the shares that have changed. A version with none must wait.
+    pub fn review(&mut self, budget: u32, now: Duration) -> Vec<(K, u32)> {
         let seconds = (now - std::mem::replace(&mut self.reviewed, now)).as_secs_f64();
         self.is_due = false;
-        let cap = whole.bytes_per_second.unwrap_or(0) as f64;
-        self.debt_bytes = (self.debt_bytes - cap * seconds).clamp(0.0, cap * MAX_DEBT.as_secs_f64());
-        let is_in_debt = self.debt_bytes > cap * BURST.as_secs_f64();
-
         let mut all = Vec::from_iter(self.versions.iter_mut().filter(|(_, it)| it.demand.left_bytes > 0));
         let left = all.iter().fold(0, |sum: u64, (_, it)| sum.saturating_add(it.demand.left_bytes));
-        all.iter_mut().for_each(|(_, it)| it.floor = it.floor.max(left));
-        all.iter_mut().filter(|(_, it)| !it.turn.is_on()).for_each(|(_, it)| it.progressed = now);
+        for (key, it) in &mut all {
+            it.floor = it.floor.max(left);
+            if !it.turn.is_on() || (it.demand.reading == 0 && self.bucket.is_waiting(**key)) {
+                it.progressed = now;
+            }
+        }
         let lasting = all.iter_mut().filter(|(_, it)| !it.demand.is_brief);
         let usages = lasting.map(|(_, it)| (&mut it.usage, it.demand.reading));
-        let width = self.width.review(usages, whole.readers, seconds);
-        let job = |it: &Version| {
-            if it.progressed + STALLED < now {
-                // It goes last, with one reader and any that nobody else can use.
-                return Job { demand: Demand { servers: 0, ..it.demand }, deadline: f64::INFINITY };
-            }
-            let waited = self.read_bytes - it.came;
-            Job { demand: it.demand, deadline: it.floor as f64 * LEEWAY - waited as f64 }
-        };
+        let width = self.width.review(usages, budget, seconds);
         let mut takers =
             Vec::from_iter(all.iter_mut().map(|(_, it)| Taker { demand: it.demand, turn: &mut it.turn }));
-        let room = turns::deal(&mut takers, whole.readers, is_in_debt, now);
-        let on = all.iter().filter(|(_, it)| it.turn.is_on()).map(|(_, it)| job(it));
-        let readers = order::deal(&Vec::from_iter(on), room, width);
-        let mut shares = with_rates(&readers, whole).into_iter();
-        let none = Budget { readers: 0, bytes_per_second: whole.bytes_per_second.and(Some(0)) };
-        let tell = |(&key, version): (&K, &mut Version)| {
-            let share = if version.turn.is_on() { shares.next()? } else { none };
-            (version.told.replace(share) != Some(share)).then_some((key, share))
+        let mut room = turns::deal(&mut takers, budget, now);
+
+        // An adapter is gone before a rollout's readers would have stopped.
+        let is_urgent = |it: &Version| !it.demand.is_prefetch && !it.demand.is_brief && !it.is_stalled(now);
+        let must_yield = all.iter().any(|(_, it)| it.turn.is_on() && is_urgent(it));
+        let (on, off): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, it)| it.turn.is_on());
+        let (yielding, others): (Vec<_>, Vec<_>) =
+            on.into_iter().partition(|(_, it)| must_yield && it.demand.is_prefetch);
+        let usable = yielding.iter().fold(0, |sum: u32, (_, it)| sum.saturating_add(it.demand.readers));
+        let kept = (budget / PREFETCH_SHARE).min(usable).min(room.saturating_sub(others.len() as u32));
+        let kept = kept.max(yielding.len() as u32);
+        room = room.saturating_sub(kept);
+
+        let mut shares = Vec::from_iter(off.into_iter().map(|(key, it)| (key, it, 0)));
+        for (class, room, weight) in [(yielding, kept, 1), (others, room, PREFETCH_SHARE - 1)] {
+            let jobs = Vec::from_iter(class.iter().map(|(_, it)| it.job(self.read_bytes, now)));
+            let readers = order::deal(&jobs, room, width);
+            let (count, used) = (readers.len() as u32, readers.iter().sum::<u32>());
+            for ((key, it), readers) in class.into_iter().zip(readers) {
+                // Half of a cap is shared equally, so that a lone load beside a mass restart still gets on.
+                it.weight =
+                    f64::from(weight) * (1.0 / f64::from(count) + f64::from(readers) / f64::from(used));
+                // What nobody can use yet is there for whoever comes.
+                shares.push((key, it, readers + room.saturating_sub(used) / count));
+            }
+        }
+        shares.sort_by_key(|it| it.0);
+        let tell = |(&key, it, readers): (&K, &mut Version, u32)| {
+            (it.told.replace(readers) != Some(readers)).then_some((key, readers))
         };
-        all.into_iter().filter_map(tell).collect()
+        shares.into_iter().filter_map(tell).collect()
     }
 }
 
-fn with_rates(readers: &[u32], whole: Budget) -> Vec<Budget> {
-    let (count, used) = (readers.len() as u32, readers.iter().sum::<u32>());
-    // Half of a cap is shared equally, so that a lone load beside a mass restart still gets on.
-    let rate = |total: u64, readers: u32| {
-        let [total, readers, count, used] =
-            [total, readers.into(), count.into(), used.into()].map(u128::from);
-        ((total / count + total * readers / used) / 2) as u64
-    };
-    // What nobody can use yet is there for whoever comes.
-    let spare = whole.readers.saturating_sub(used) / count.max(1);
-    let budget = |&readers: &u32| Budget {
-        readers: readers + spare,
-        bytes_per_second: whole.bytes_per_second.map(|it| rate(it, readers)),
-    };
-    readers.iter().map(budget).collect()
+impl Version {
+    fn is_stalled(&self, now: Duration) -> bool {
+        self.progressed + STALLED < now
+    }
+
+    /// `read_bytes` is the schedule's.
+    fn job(&self, read_bytes: u64, now: Duration) -> Job {
+        if self.is_stalled(now) {
+            // It goes last, with one reader and any that nobody else can use.
+            return Job { demand: Demand { servers: 0, ..self.demand }, deadline: f64::INFINITY };
+        }
+        Job { demand: self.demand, deadline: self.floor as f64 * LEEWAY - (read_bytes - self.came) as f64 }
+    }
 }

@@ -12,13 +12,12 @@ use crate::{Demand, order::worth};
 
 /// Long beside a change of plan, and short beside the 25 s after which a starved load reads unbidden.
 const TURN: Duration = Duration::from_secs(4);
-/// The longest that a version waits for a turn, unless the cap on the rate holds it back.
+/// The longest that a version waits for a turn.
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 pub struct Turn {
     is_on: bool,
-    has_had_one: bool,
     /// This one is beyond the budget.
     is_extra: bool,
     since: Duration,
@@ -31,7 +30,7 @@ pub struct Taker<'a> {
 
 impl Turn {
     pub fn new(now: Duration) -> Self {
-        Self { is_on: false, has_had_one: false, is_extra: false, since: now }
+        Self { is_on: false, is_extra: false, since: now }
     }
 
     pub fn is_on(self) -> bool {
@@ -39,37 +38,31 @@ impl Turn {
     }
 }
 
-/// Returns how many readers there are for those whose turn it is. While reading `is_in_debt` to the cap, none has its first.
-pub fn deal(all: &mut [Taker], budget: u32, is_in_debt: bool, now: Duration) -> u32 {
+/// Returns how many readers there are for those whose turn it is.
+pub fn deal(all: &mut [Taker], budget: u32, now: Duration) -> u32 {
     // Those in mid-turn, then whoever has waited longest, and then those whose turns are over.
     let rank = |Taker { turn, .. }: &Taker| match turn.is_on {
         true => (if now < turn.since + TURN { 0 } else { 2 }, now - turn.since),
         false => (1, turn.since),
     };
     all.sort_by(|a, b| rank(a).cmp(&rank(b)).then(worth(&b.demand).total_cmp(&worth(&a.demand))));
-    let may_read = |it: &Taker| it.turn.has_had_one || !is_in_debt;
     let is_busy = |it: &Taker| it.turn.is_on || it.demand.reading > 0;
     let count = |is_it: &dyn Fn(&Taker) -> bool| all.iter().filter(|it| is_it(it)).count() as u32;
     let (lasting, most) = (count(&|it| !it.demand.is_brief), budget * 2 - budget.div_ceil(8));
-    let yielded = count(&|it| it.demand.is_brief && may_read(it)).min(budget.div_ceil(4));
+    let yielded = count(&|it| it.demand.is_brief).min(budget.div_ceil(4));
     // A budget of one is not divided, so both kinds take their turns at it.
     let places = [(budget - yielded).max(1), most - lasting.min(1) * (budget - yielded)];
     let (mut on, mut may_begin) = ([0; 2], (budget * 2).saturating_sub(count(&is_busy)));
     for taker in all {
         let (kind, begins) = (usize::from(taker.demand.is_brief), u32::from(!is_busy(taker)));
         let Turn { is_on: was_on, is_extra, since, .. } = *taker.turn;
-        let has_place =
-            may_read(taker) && on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
+        let has_place = on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
         if has_place {
             (on[kind], may_begin) = (on[kind] + 1, may_begin - begins);
         }
-        let is_owed = if was_on {
-            is_extra && now < since + TURN
-        } else {
-            may_read(taker) && since + LONGEST_WAIT <= now
-        };
+        let is_owed = if was_on { is_extra && now < since + TURN } else { since + LONGEST_WAIT <= now };
         if (has_place || is_owed) != was_on {
-            *taker.turn = Turn { is_on: !was_on, has_had_one: true, is_extra: !has_place, since: now };
+            *taker.turn = Turn { is_on: !was_on, is_extra: !has_place, since: now };
         }
     }
     budget + if on[0] > 0 { on[1].saturating_sub(yielded) } else { 0 }

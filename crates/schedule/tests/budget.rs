@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use chainload_abilities::known_bug;
-use chainload_schedule::{Budget, Demand, Schedule};
+use chainload_schedule::{Demand, Schedule};
 use fastrand::Rng;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -13,23 +12,23 @@ fn draw(rng: &mut Rng) -> Demand {
     Demand { servers, left_bytes, readers, is_brief: rng.u8(..3) == 0, ..Demand::default() }
 }
 
-fn review(schedule: &mut Schedule<usize>, whole: Budget, shares: &mut [Budget], now: Duration) {
+fn review(schedule: &mut Schedule<usize>, whole: u32, shares: &mut [u32], now: Duration) {
     schedule.review(whole, now).into_iter().for_each(|(at, share)| shares[at] = share);
 }
 
 fn readers_of(budget: u32, demands: &[Demand]) -> Vec<u32> {
     let mut schedule = Schedule::default();
     demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), Duration::ZERO));
-    let shares = schedule.review(Budget { readers: budget, bytes_per_second: None }, Duration::ZERO);
-    shares.iter().map(|(_, share)| share.readers).collect()
+    let shares = schedule.review(budget, Duration::ZERO);
+    shares.iter().map(|&(_, share)| share).collect()
 }
 
 #[test]
 fn shares_keep_to_the_budget_and_use_all_of_it() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..300 {
-        let (budget, rate, count) = (rng.u32(1..40), rng.u64(1000..), rng.usize(1..60));
-        let whole = Budget { readers: budget, bytes_per_second: Some(rate) };
+        let (budget, count) = (rng.u32(1..40), rng.usize(1..60));
+        let whole = budget;
         let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
         let (mut schedule, mut shares) = (Schedule::default(), vec![whole; count]);
         for step in 0..(count as u32 * 12).max(16) {
@@ -38,17 +37,16 @@ fn shares_keep_to_the_budget_and_use_all_of_it() {
             demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
             review(&mut schedule, whole, &mut shares, STEP * step);
             let of = |is_brief| shares.iter().zip(&demands).filter(move |it| it.1.is_brief == is_brief);
-            let sum = |is_brief| of(is_brief).map(|it| it.0.readers).sum::<u32>();
+            let sum = |is_brief| of(is_brief).map(|it| it.0).sum::<u32>();
             assert!(count > 1 || shares == [whole]);
             assert!(may_exceed || (sum(false) <= budget && sum(false) + sum(true) < budget * 2));
-            assert!(shares.iter().filter_map(|it| it.bytes_per_second).sum::<u64>() <= rate);
-            if shares.iter().zip(&demands).any(|(share, demand)| share.readers < demand.readers) {
-                let usable = shares.iter().zip(&demands).map(|(it, of)| it.readers.min(of.readers.max(1)));
+            if shares.iter().zip(&demands).any(|(&share, demand)| share < demand.readers) {
+                let usable = shares.iter().zip(&demands).map(|(&it, of)| it.min(of.readers.max(1)));
                 let is_reading = demands.iter().any(|it| it.reading > 0);
                 assert!(is_reading || usable.sum::<u32>() >= budget, "readers are left unused");
             }
-            for (demand, share) in demands.iter_mut().zip(&shares) {
-                demand.reading = share.readers.max(demand.reading * rng.u32(..2));
+            for (demand, &share) in demands.iter_mut().zip(&shares) {
+                demand.reading = share.max(demand.reading * rng.u32(..2));
             }
             assert!(may_exceed || demands.iter().filter(|it| it.reading > 0).count() as u32 <= budget * 2);
         }
@@ -59,14 +57,14 @@ fn shares_keep_to_the_budget_and_use_all_of_it() {
 fn no_version_waits_over_eight_seconds_though_every_read_hangs() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..100 {
-        let (whole, count) = (Budget { readers: rng.u32(1..40), bytes_per_second: None }, rng.usize(1..100));
+        let (whole, count) = (rng.u32(1..40), rng.usize(1..100));
         let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
         let (mut schedule, mut shares, mut last_read) =
             (Schedule::default(), vec![whole; count], vec![0; count]);
         for step in 0..80 {
             demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
             review(&mut schedule, whole, &mut shares, STEP * step);
-            for at in (0..count).filter(|&at| shares[at].readers > 0) {
+            for at in (0..count).filter(|&at| shares[at] > 0) {
                 (demands[at].reading, last_read[at]) = (1, step);
             }
             assert!(last_read.iter().all(|&last| step - last <= 16), "one has had no turn");
@@ -74,29 +72,86 @@ fn no_version_waits_over_eight_seconds_though_every_read_hangs() {
     }
 }
 
-/// The share of a version that comes 10 s after six others, which are smaller and have read nothing.
-fn share_beside_hung_versions(bytes_per_second: Option<u64>) -> Budget {
-    let whole = Budget { readers: 32, bytes_per_second };
-    let hung = Demand { servers: 3, left_bytes: 1 << 30, readers: 6, reading: 6, ..Demand::default() };
-    let sound = Demand { servers: 1, left_bytes: 1 << 31, reading: 0, ..hung };
-    let (mut schedule, mut shares) = (Schedule::default(), [whole; 7]);
+const SOUND: Demand = Demand {
+    servers: 1,
+    is_prefetch: false,
+    left_bytes: 1 << 31,
+    read_bytes: 0,
+    readers: 6,
+    is_brief: false,
+    reading: 6,
+};
+
+/// The last version comes 10 s after six others, which are smaller and have read nothing.
+fn beside_hung_versions() -> (Schedule<usize>, [u32; 7]) {
+    let hung = Demand { servers: 3, left_bytes: 1 << 30, ..SOUND };
+    let (mut schedule, mut shares) = (Schedule::default(), [32; 7]);
     (0..6).for_each(|at| schedule.set_demand(at, Some(hung), Duration::ZERO));
-    (0..20).for_each(|step| review(&mut schedule, whole, &mut shares, STEP * step));
-    schedule.set_demand(6, Some(sound), STEP * 20);
-    review(&mut schedule, whole, &mut shares, STEP * 20);
-    assert!(shares.iter().all(|it| it.readers > 0));
-    shares[6]
+    (0..20).for_each(|step| review(&mut schedule, 32, &mut shares, STEP * step));
+    schedule.set_demand(6, Some(Demand { reading: 0, ..SOUND }), STEP * 20);
+    review(&mut schedule, 32, &mut shares, STEP * 20);
+    assert!(shares.iter().all(|&it| it > 0));
+    (schedule, shares)
+}
+
+/// What each version is paid under a cap of 1,000 bytes a second, if it always has an order of its size open.
+fn paid(schedule: &mut Schedule<usize>, sizes: &[u64], from: Duration, seconds: u32) -> Vec<u64> {
+    let mut paid = vec![0; sizes.len()];
+    sizes.iter().enumerate().for_each(|(at, &size)| schedule.order(at, size, from));
+    for tick in 0..=seconds * 20 {
+        let now = from + Duration::from_millis(50) * tick;
+        while let orders @ [_, ..] = &schedule.pay(1000.0, now)[..] {
+            for &(at, bytes) in orders {
+                paid[at] += bytes;
+                schedule.order(at, bytes, now);
+            }
+        }
+        assert!(paid.iter().sum::<u64>() <= u64::from(tick) * 50 + 500, "beyond the cap");
+    }
+    paid
+}
+
+fn schedule_of(demands: &[Demand], now: Duration) -> Schedule<usize> {
+    let mut schedule = Schedule::default();
+    demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), now));
+    schedule.review(32, now);
+    schedule
 }
 
 #[test]
 fn versions_that_read_nothing_leave_the_readers_to_one_that_can() {
-    assert_eq!(share_beside_hung_versions(None).readers, 6);
+    assert_eq!(beside_hung_versions().1[6], 6);
 }
 
 #[test]
 fn versions_that_read_nothing_leave_the_cap_to_one_that_can() {
-    let rate = share_beside_hung_versions(Some(1000)).bytes_per_second;
-    known_bug("P25", "held back", || assert!(rate >= Some(500), "held back to {rate:?}"));
+    let paid = paid(&mut beside_hung_versions().0, &[100; 7], STEP * 20, 4);
+    assert!(paid[6] >= 4000, "held back to {paid:?}");
+}
+
+#[test]
+fn the_cap_is_kept_from_the_first_byte_and_used_up_and_shared_whatever_the_sizes_of_chunks() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..100 {
+        // The schedule may have been idle for any time.
+        let from = STEP * rng.u32(..10_000);
+        let sizes = Vec::from_iter((0..rng.usize(1..6)).map(|_| 1 << rng.u32(4..12)));
+        let paid = paid(&mut schedule_of(&vec![SOUND; sizes.len()], from), &sizes, from, 5);
+        let (largest, most) = (sizes.iter().max().unwrap(), paid.iter().max().unwrap());
+        assert!(paid.iter().sum::<u64>() + largest >= 5000, "{paid:?} in {sizes:?}");
+        assert!(paid.iter().all(|it| it + largest * 2 >= *most), "{paid:?} in {sizes:?}");
+    }
+}
+
+#[test]
+fn a_rollout_keeps_a_tenth_while_servers_wait_and_no_more() {
+    let rollout = Demand { servers: 400, readers: 32, is_prefetch: true, ..SOUND };
+    assert_eq!(readers_of(32, &[rollout]), [32]);
+    assert_eq!(readers_of(32, &[rollout, SOUND])[0], 3);
+    assert_eq!(readers_of(32, &[rollout, Demand { readers: 32, ..SOUND }]), [3, 29]);
+    assert_eq!(readers_of(32, &[rollout, Demand { readers: 1, is_brief: true, ..SOUND }]), [31, 1]);
+    let paid = paid(&mut schedule_of(&[rollout, SOUND], STEP), &[10, 10], STEP, 5);
+    assert!((500..=600).contains(&paid[0]), "{paid:?}");
 }
 
 #[test]
@@ -105,22 +160,4 @@ fn adapters_take_at_most_a_quarter_of_the_readers_from_a_model() {
     let adapter = Demand { servers: 5, left_bytes: 1 << 27, readers: 1, is_brief: true, ..model };
     let beside = |count| readers_of(32, &[vec![model], vec![adapter; count]].concat())[0];
     assert_eq!([0, 1, 8, 30, 500].map(beside), [32, 31, 24, 24, 24]);
-}
-
-#[test]
-fn what_was_read_beyond_the_cap_is_paid_for_before_another_version_begins() {
-    let whole = Budget { readers: 32, bytes_per_second: Some(1000) };
-    let demand = Demand { servers: 1, left_bytes: 20_000, readers: 1, ..Demand::default() };
-    let (mut schedule, mut shares) = (Schedule::default(), [whole; 2]);
-    schedule.set_demand(0, Some(demand), Duration::ZERO);
-    review(&mut schedule, whole, &mut shares, Duration::ZERO);
-    schedule.set_demand(0, Some(Demand { left_bytes: 0, read_bytes: 20_000, ..demand }), Duration::ZERO);
-    schedule.set_demand(0, None, Duration::ZERO);
-    assert!(!schedule.is_idle());
-    schedule.set_demand(1, Some(demand), Duration::ZERO);
-    let begins = (0..100).map(|step| STEP * step).find(|&now| {
-        review(&mut schedule, whole, &mut shares, now);
-        shares[1].readers > 0
-    });
-    assert_eq!(begins, Some(Duration::from_secs(19)));
 }

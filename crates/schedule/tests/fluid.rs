@@ -42,13 +42,13 @@ fn play(order: Order, models: &[Model], link: f64, lend: bool) -> Vec<f64> {
                 read_bytes: ((model.gb - left) * 1e9) as u64,
                 readers: model.servers + idle,
                 reading: u32::min(has, model.servers + idle),
-                is_brief: false,
+                ..Demand::default()
             })
         }));
         if let Order::Schedule = order {
             demands.iter().enumerate().for_each(|(at, &demand)| schedule.set_demand(at, demand, now));
             if schedule.is_due(now) {
-                schedule.review(WHOLE, now).into_iter().for_each(|(at, share)| readers[at] = share.readers);
+                schedule.review(WHOLE.readers, now).into_iter().for_each(|(at, share)| readers[at] = share);
             }
         } else {
             readers = by_claims(order, &demands);

@@ -3,10 +3,10 @@
 import os
 import threading
 import time
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 
 import pytest
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from server import Exchange, Server, served
 
 CHUNK, SERVERS, ROUNDS = 256 << 10, 3, 4
@@ -38,10 +38,9 @@ def test_waiting_servers_get_most_of_the_reads_beside_a_rollout(cluster: Cluster
             lambda: all(it.command("status").stdout.startswith(f"{len(agents)} nodes") for it in agents)
         )
         # On a busy machine a rollout may be slow for other reasons, so one fair round proves little.
-        with known_bug("P26", "the rollout read") if targets > 1 else nullcontext():
-            for number in range(ROUNDS if targets > 1 else 1):
-                ours, theirs = race(cluster, agents, reads, number)
-                assert theirs < ours, f"the rollout read {theirs} chunks while the servers waited for {ours}"
+        for number in range(ROUNDS if targets > 1 else 1):
+            ours, theirs = race(cluster, agents, reads, number)
+            assert theirs < ours, f"the rollout read {theirs} chunks while the servers waited for {ours}"
 
 
 def race(cluster: Cluster, agents: list[Agent], reads: list[str], number: int) -> tuple[int, int]:

@@ -250,7 +250,7 @@ impl Fleet {
                 self.underway.push_back((node, Event::Roll(Roll::of_all(ticket, &directory_of(node)))));
             }
             Action::Request(Request::Budget(Some(_))) => {
-                self.underway.push_back((node, Event::Budget(Budget { readers: 4, bytes_per_second: None })));
+                self.underway.push_back((node, Event::Readers(4)));
             }
             Action::Fail(_) => self.restock(node, Want::Nothing),
             _ => {}

@@ -296,6 +296,7 @@ impl Meter {
             lending: (self.lending.0 > 0).then(|| (self.lending.0, now.saturating_sub(self.lending.1))),
             arrived: (self.arrived_bytes as f64 * gain) as u64,
             read_bytes: 0,
+            is_prefetch: false,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),
             has_paused: self.inflow.has_paused(now),

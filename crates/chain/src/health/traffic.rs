@@ -38,6 +38,8 @@ pub struct Traffic {
     pub arrived: u64,
     /// Those that have ever come from storage, with what we read for others. Whoever reads the meter adds them.
     pub read_bytes: u64,
+    /// No reader on this node waits for the version. That too is added.
+    pub is_prefetch: bool,
     /// What has arrived in the last second or so, if something was on its way all that time.
     pub inflow: Option<f64>,
     /// The same, if it came evenly. Only that can show that a link has fallen.

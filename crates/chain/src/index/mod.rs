@@ -43,7 +43,10 @@ pub struct Index {
     budget: Budget,
     /// It goes by the clock of our lines, which stands still while the agent is idle or paused.
     schedule: Schedule<Digest>,
-    budgets: Vec<(Digest, Budget)>,
+    /// The part of the cap that is ours, by the domains in reach, and how many domains divide that.
+    reach: f64,
+    domains: u16,
+    answers: Vec<(Digest, Event)>,
     is_due: bool,
     work: usize,
     /// After a pause of the agent, by its own clock.
@@ -52,7 +55,7 @@ pub struct Index {
 
 impl Index {
     pub fn new(me: Addr, budget: Budget, now: Time) -> Self {
-        let (directory, own, watchers, changed, schedule, budgets, is_due, work, aside_until) =
+        let (directory, own, watchers, changed, schedule, answers, is_due, work, aside_until) =
             Default::default();
         let contacts = [Level::Domain, Level::Fleet].map(Contacts::new);
         Self {
@@ -64,7 +67,9 @@ impl Index {
             changed,
             budget,
             schedule,
-            budgets,
+            reach: 1.0,
+            domains: 1,
+            answers,
             is_due,
             work,
             aside_until,
@@ -91,6 +96,7 @@ impl Index {
         match request {
             Request::Roll(ticket) => self.contacts[ticket.level as usize].subscribe(version, ticket),
             Request::Budget(demand) => self.schedule.set_demand(version, demand, self.lines.now),
+            Request::Pay(bytes) => self.schedule.order(version, bytes, self.lines.now),
         }
         self.is_due = true;
     }
@@ -151,7 +157,17 @@ impl Index {
     pub fn take_answers(&mut self) -> Vec<(Digest, Event)> {
         let rolls =
             self.contacts.iter_mut().flat_map(Contacts::take_rolls).map(|(to, it)| (to, Event::Roll(it)));
-        self.budgets.drain(..).map(|(to, it)| (to, Event::Budget(it))).chain(rolls).collect()
+        self.answers.drain(..).chain(rolls).collect()
+    }
+
+    /// So many domains are reading storage, each under a planner of its own. They divide the cap.
+    pub fn set_reading_domains(&mut self, count: u16) {
+        self.domains = count.max(1);
+    }
+
+    /// Whether any version has something to read.
+    pub fn is_reading(&self) -> bool {
+        !self.schedule.is_empty()
     }
 
     /// Whether anyone may be about to hear of our versions.
@@ -202,10 +218,13 @@ impl Index {
         if self.schedule.is_due(self.lines.now) {
             self.work += self.schedule.len();
             // Domains that do not answer may have a planner of their own, which takes their share of the cap.
-            let reach = self.contacts[Level::Fleet as usize].share_in_reach(&self.lines);
-            let bytes_per_second = self.budget.bytes_per_second.map(|cap| (cap as f64 * reach) as u64);
-            self.budgets
-                .extend(self.schedule.review(Budget { bytes_per_second, ..self.budget }, self.lines.now));
+            self.reach = self.contacts[Level::Fleet as usize].share_in_reach(&self.lines);
+            let shares = self.schedule.review(self.budget.readers, self.lines.now);
+            self.answers.extend(shares.into_iter().map(|(to, readers)| (to, Event::Readers(readers))));
+        }
+        if let Some(cap) = self.budget.bytes_per_second {
+            let paid = self.schedule.pay(cap as f64 * self.reach / f64::from(self.domains), self.lines.now);
+            self.answers.extend(paid.into_iter().map(|(to, bytes)| (to, Event::Paid(bytes))));
         }
         let (lines, [members, seats]) = (&mut self.lines, &mut self.contacts);
         for watchers in &mut self.watchers {

@@ -57,8 +57,6 @@ pub struct Head {
     read_at: Option<Time>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
-    /// Bytes a second that we may read, whatever cap the permit has.
-    pub least_rate: u64,
     /// Our link has fallen, so we borrow nothing that we can read ourselves.
     has_fallen: bool,
     has_let_go: bool,
@@ -84,26 +82,17 @@ struct Channel {
     is_loading: bool,
     /// See [`Plan::outpaced`](crate::talk::Plan::outpaced).
     is_outpaced: bool,
-    /// The last read under a cap: since when it is being paid for, and its length.
-    owed: (Time, u32),
 }
 
 impl Channel {
-    fn fetch_run(
-        &mut self,
-        run: Range<ChunkId>,
-        source: Source,
-        needs: &mut Needs,
-        lines: &mut Lines,
-    ) -> u32 {
-        let mut len = needs.begin(run.start, &mut self.window, lines.now);
+    fn fetch_run(&mut self, run: Range<ChunkId>, source: Source, needs: &mut Needs, lines: &mut Lines) {
+        let len = needs.begin(run.start, &mut self.window, lines.now);
         self.depth.start(run.start, len, lines.now);
         for chunk in run.clone().skip(1) {
-            len = len.saturating_add(needs.begin(chunk, &mut self.window, lines.now));
+            needs.begin(chunk, &mut self.window, lines.now);
             self.following.insert(chunk);
         }
         lines.act(if run.len() > 1 { Action::Read(run) } else { Action::Fetch(source, run.start) });
-        len
     }
 
     /// What a lender usually takes over a chunk, as far as anyone knows. One that is not known to be quick may just be slow.
@@ -111,12 +100,6 @@ impl Channel {
         // A lent chunk crosses its link twice.
         let by_peak = self.window.bytes() / self.window.len() as f64 * 2.0 / self.peak as f64;
         self.window.fastest().or(Time::try_from_secs_f64(by_peak).ok()).filter(|_| !self.is_loading)
-    }
-
-    /// When the next read is allowed. Only today's cap counts, since any planner may have set the last.
-    fn paid_until(&self, cap: Option<u64>) -> Time {
-        let (since, len) = self.owed;
-        cap.map_or(Time::ZERO, |cap| since + Time::from_secs_f64(f64::from(len) / cap as f64))
     }
 }
 
@@ -136,7 +119,6 @@ impl Default for Head {
             channels,
             doubted,
             only_borrows: false,
-            least_rate: 0,
             has_fallen: false,
             has_let_go: false,
             is_resting: false,
@@ -332,24 +314,9 @@ impl Head {
         self.sound_lenders().filter_map(|it| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
     }
 
-    /// Whether the cap makes such a lender wait long for its next.
-    pub fn is_lender_capped(&self, now: Time) -> bool {
-        self.sound_lenders().any(|it| it.paid_until(self.cap()) > now.max(it.owed.0 + GRANT))
-    }
-
     fn sound_lenders(&self) -> impl Iterator<Item = &Channel> {
         let lenders = self.permit.lenders.iter().filter_map(|&it| self.channels.get(&Source::Lender(it)));
         lenders.filter(|it| it.backoff.failures() == 0)
-    }
-
-    /// Whether the fleet's cap on storage reads is what keeps us from the next.
-    pub fn is_capped(&self, now: Time) -> bool {
-        self.channels.values().any(|channel| channel.paid_until(self.cap()) > now)
-    }
-
-    /// Whether reads of that source have been under a cap. The last of them may land after its permit has ended.
-    pub fn has_paid(&self, source: Source) -> bool {
-        self.channels.get(&source).is_some_and(|channel| channel.owed.1 > 0)
     }
 
     /// Since the last good read on our own link. Permits follow this, so it must not follow them.
@@ -477,13 +444,9 @@ impl Head {
     }
 
     fn read_run(&mut self, run: Range<ChunkId>, source: Source, needs: &mut Needs, lines: &mut Lines) {
-        let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
         self.granted.remove_range(run.clone());
         self.begun.extend(run.clone());
-        let len = channel.fetch_run(run, source, needs, lines);
-        if cap.is_some() {
-            channel.owed = (channel.paid_until(cap).max(lines.now.saturating_sub(RETRY)), len);
-        }
+        self.channels.entry(source).or_default().fetch_run(run, source, needs, lines);
     }
 
     pub fn abort_borrowing(&self, from: impl Fn(Addr) -> bool, lines: &mut Lines) {
@@ -655,7 +618,6 @@ impl Head {
             && (is_on_trial || own.window.chunks().all(|(other, _)| !needs.part.contains(other)))
             && own.window.chunks().map(|(_, asked)| asked).max().is_some_and(|asked| asked + LATE_READ < now)
             && !is_full([&own.window], USUAL_MAX_READS)
-            && own.paid_until(self.cap()) <= now
     }
 
     fn is_free(&self, channel: &Channel, now: Time) -> bool {
@@ -663,11 +625,6 @@ impl Head {
         (channel.window.has_room(if is_sound { 1.5 } else { 1.0 }, now)
             || (is_sound && channel.depth.has_room()))
             && !channel.backoff.is_resting(now)
-            && channel.paid_until(self.cap()) <= now
-    }
-
-    fn cap(&self) -> Option<u64> {
-        self.permit.bytes_per_second.map(|cap| cap.max(self.least_rate).max(1))
     }
 }
 

@@ -39,7 +39,7 @@ pub struct Load {
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
     budget: Option<Budget>,
-    /// When our share of its cap next covers an unbidden borrowing.
+    /// When our share of its cap next covers a read that no planner has granted, and so none has paid for.
     paid_until: Time,
 }
 
@@ -137,7 +137,7 @@ impl Load {
         }
     }
 
-    /// The permits may use all of the cap, and any of the fleet's `agents` may be borrowing as we do.
+    /// Grants may use all of the cap, and so many `agents` may be borrowing as we do. We never take more than one reader's share.
     fn cost_unbidden(&self, len: u32, agents: usize) -> Time {
         let Some(Budget { readers, bytes_per_second: Some(cap) }) = self.budget else { return Time::ZERO };
         let among = |shares: f64| Time::from_secs_f64(f64::from(len) * shares / cap.max(1) as f64);
@@ -223,12 +223,7 @@ impl Load {
         let read_ahead = read_ahead.min(most.into());
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead || self.needs.first.is_some() || self.head.must_check() {
-            ask = self.head.pump(
-                backlog <= 1.0 && !self.outruns_lenders(lines.now),
-                &mut self.needs,
-                traffic,
-                lines,
-            );
+            ask = self.head.pump(backlog <= 1.0 && !self.outruns_lenders(), &mut self.needs, traffic, lines);
         }
         self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
         self.downloader.pump(&mut self.needs, traffic, lines);
@@ -245,17 +240,13 @@ impl Load {
             self.downloader.ask_again(&self.needs, lines);
         }
         self.backstop.tick(self.has_hope(is_told_to_wait, lines), lines.now);
-        // A planner's cap may be what starves us. Our own is no higher than an honest planner's of the same set-up.
-        let share =
-            budget.bytes_per_second.map_or(u64::MAX, |total| total / u64::from(budget.readers.max(1)));
-        self.head.least_rate = if self.backstop.has_run_out(lines) { share } else { 0 };
         self.budget = Some(budget);
         // Whoever we are fetching the last chunks from might never finish.
         let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
         if has_only_fetches
             && self.backstop.is_due(lines)
             && self.head.own_reads().0.is_empty()
-            && self.head.can_read(lines.now)
+            && self.may_read_unbidden(lines.now)
             && self.has_outwaited(self.head.own_failures(), lines.now)
         {
             self.downloader.abort_all(lines);
@@ -404,8 +395,8 @@ impl Load {
     }
 
     /// Whether each lender has taken seconds over one chunk, and longer than our own reads need for all that is left.
-    fn outruns_lenders(&self, now: Time) -> bool {
-        let is_able = !self.head.only_borrows && self.head.own_failures() == 0 && !self.head.is_capped(now);
+    fn outruns_lenders(&self) -> bool {
+        let is_able = !self.head.only_borrows && self.head.own_failures() == 0;
         let Some(own) = self.head.own_reads().0.fastest().filter(|_| is_able) else { return false };
         let rest = own.saturating_mul(self.needs.left()).max(STALL);
         self.head.sources().all(|(source, window)| source == Source::Storage || window.fastest() > Some(rest))
@@ -418,7 +409,6 @@ impl Load {
         let awaits_turn = is_told_to_wait && self.downloader.windows().next().is_none();
         let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
-            || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
             || ((awaits_turn || self.downloader.is_sound(lines)) && lines.any_failure().is_none())
     }
@@ -433,9 +423,17 @@ impl Load {
         oldest.map(|(_, asked)| asked + patience).min().is_none_or(|due| due <= now)
     }
 
+    fn may_read_unbidden(&self, now: Time) -> bool {
+        self.paid_until <= now && self.head.can_read(now)
+    }
+
+    pub fn has_cap(&self) -> bool {
+        self.budget.is_some_and(|it| it.bytes_per_second.is_some())
+    }
+
     /// Chunks are drawn by lot, so that nodes which starve together read different ones.
     fn read_if_starved(&mut self, lines: &mut Lines) {
-        while self.backstop.is_due(lines) && self.head.can_read(lines.now) {
+        while self.backstop.is_due(lines) && self.may_read_unbidden(lines.now) {
             let free = self.needs.wanted.without(&self.needs.restoring);
             let Some(chunk) = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32) else {
                 return;
@@ -443,6 +441,7 @@ impl Load {
             if self.backstop.handle_read(chunk, lines.now) {
                 lines.note(Note::Starved);
             }
+            self.paid_until = lines.now + self.cost_unbidden(self.needs.manifest.chunk(chunk).len, 0);
             self.head.read(chunk, Source::Storage, &mut self.needs, lines);
             self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
         }

@@ -29,7 +29,7 @@ use crate::{
     Action, Addr, Budget, Directory, Failure, Inventory, Level, Note, Outcome, Part, Proof, Source, Status,
     Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
-    talk::{Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, Report},
+    talk::{Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, Report, Sizes},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
     transfer::Uploader,
 };
@@ -227,9 +227,6 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
-        if outcome == Outcome::Landed && load.head.has_paid(source) {
-            self.follower.capped_bytes += u64::from(load.needs.manifest.chunk(chunk).len);
-        }
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
@@ -494,6 +491,7 @@ impl Member {
     pub fn status(&self, now: Time) -> Status {
         let load = self.load.as_ref().filter(|load| load.is_running);
         let upstreams = load.map(|load| load.downloader.status(&self.traffic, now)).unwrap_or_default();
+        let awaits_grant = self.follower.has_asked && self.plan.permit.heads > 0;
         let waiting_for = match (self.want, load) {
             (Want::Nothing, _) => None,
             (_, Some(load)) if load.head.is_unanswered_for(STALL, now) => Some("storage to answer"),
@@ -502,7 +500,7 @@ impl Member {
             _ if self.blame.is_some() => Some("other nodes, because storage fails this one"),
             (_, None) => Some("the manifest"),
             (_, Some(load)) if load.head.failures() > 0 => Some("storage, which is failing"),
-            (_, Some(load)) if load.head.is_capped(now) => {
+            (_, Some(load)) if load.has_cap() && (now < self.waits_until || awaits_grant) => {
                 Some("storage, which --max-storage-rate holds back")
             }
             (_, Some(load)) if !load.needs.restoring.is_empty() => Some("this node's disk"),
@@ -589,6 +587,9 @@ impl Member {
             }
             (Command::Revoke(count), Some(load)) => {
                 load.head.give_up(count as usize, load.needs.first.as_ref().unwrap_or(&ChunkSet::default()))
+            }
+            (Command::TellSizes, Some(load)) => {
+                self.follower.send(Message::Sizes(Sizes::new(&load.needs.manifest)), lines)
             }
             (Command::Withdraw(chunks), Some(load)) => load.head.withdraw(&chunks),
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
@@ -694,9 +695,9 @@ impl Member {
         // A refusal comes at once, so a read that lasts is hope after all.
         let is_doubted = self.blame.is_none() && self.want != Want::Nothing && lines.now < self.doubted_until;
         let is_reading = match (running, is_blaming) {
-            (Some(load), true) => load.head.is_borrowing(lines.now) || load.head.is_lender_capped(lines.now),
+            (Some(load), true) => load.head.is_borrowing(lines.now),
             (Some(load), false) if load.head.own_failures() > 0 => {
-                load.head.is_lender_capped(lines.now) || load.head.may_pass_check(&load.needs, lines.now)
+                load.head.may_pass_check(&load.needs, lines.now)
             }
             (Some(load), false) if is_doubted => load.head.is_unanswered_for(DEAD, lines.now),
             // Well before any load's clock runs out. Each change of state costs a new plan.
@@ -722,6 +723,7 @@ impl Member {
             first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
             is_on_disk: self.uploader.is_on_disk,
             loaders: u32::from(running.is_some() && !is_blaming),
+            prefetchers: u32::from(running.is_some() && self.traffic.is_prefetch),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
             was_fed: self.follower.state().was_fed,

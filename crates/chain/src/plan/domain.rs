@@ -8,6 +8,7 @@ use chainload_model::ChunkSet;
 use super::{
     grants::{
         permits,
+        purse::{self, Purse},
         read_rates::{ReadRates, Scope},
         recruiting::Recruiting,
     },
@@ -57,6 +58,8 @@ pub struct DomainPlanner {
     /// The fleet needs more readers than its loaders, or once did.
     pub(super) is_recruited: bool,
     recruiting: Recruiting,
+    /// The fleet planner has asked for the lengths of the chunks.
+    owes_sizes: bool,
     is_sought: bool,
     is_dismissed: bool,
 }
@@ -74,6 +77,11 @@ impl DomainPlanner {
     }
 
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        if let Message::Sizes(_) = message {
+            return if mem::take(&mut self.owes_sizes) {
+                self.follower.send(message, lines)
+            };
+        }
         let mut has_returned = false;
         if let Message::Report(report) = &message {
             has_returned = !report.returned.is_empty();
@@ -90,8 +98,6 @@ impl DomainPlanner {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
-        self.follower.capped_bytes =
-            self.follower.capped_bytes.saturating_add(mem::take(&mut self.roster.capped_bytes));
         self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
         if has_returned && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
@@ -232,6 +238,9 @@ impl DomainPlanner {
                 self.roster.tell_all(&Message::Command(command), lines)
             }
             Command::GiveUp | Command::Wait => self.roster.tell_all(&Message::Command(command), lines),
+            Command::TellSizes => {
+                self.owes_sizes = purse::ask_for_sizes(&self.roster, !self.owes_sizes, lines)
+            }
             Command::Recruit => (self.is_recruited, self.roster.is_dirty) = (true, true),
             Command::Plan(_) | Command::Covered { .. } | Command::Lend(..) => {}
         }
@@ -366,7 +375,7 @@ impl DomainPlanner {
             let held_by = |addr| {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())
             };
-            let commands = grants.poll_commands(held_by, self.stealing, lines.now);
+            let commands = grants.poll_commands(held_by, &mut Purse::default(), self.stealing, lines.now);
             // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
             let (demand, part) = grants.demand(may_read);
             self.follower.ask(if self.has_declined { 0 } else { demand.saturating_mul(2) }, &part);

@@ -90,7 +90,18 @@ impl FleetPlanner {
         !self.routes.is_empty() && self.roster.lacking() > 0
     }
 
+    /// Whether nothing is being read, and only for want of a turn or of the cap.
+    fn awaits_share(&self, now: Time) -> bool {
+        let is_unpaid = || self.share.purse.is_waiting(now) && self.roster.grants.granted().is_empty();
+        (self.share.readers == 0 || is_unpaid()) && self.is_reading()
+    }
+
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        match message {
+            Message::Sizes(sizes) => return self.share.purse.handle_sizes(sizes),
+            Message::Report(ref report) => self.share.purse.forfeit(&report.spent),
+            _ => {}
+        }
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
             self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
@@ -107,7 +118,7 @@ impl FleetPlanner {
     pub fn poll(&mut self, is_tick: bool, seats: &[Addr], lines: &mut Lines) -> bool {
         if is_tick {
             self.roster.tick(lines);
-            let scope = Scope { lenders: None, has_sole_permit: self.share.budget.readers == 1 };
+            let scope = Scope { lenders: None, has_sole_permit: self.share.readers == 1 };
             ReadRates::review(&mut self.roster, scope);
         }
         let is_wanted = self.roster.entries.values().any(|entry| entry.state.want != Want::Nothing);
@@ -125,7 +136,10 @@ impl FleetPlanner {
             return false;
         }
         self.roster.recount();
-        self.missed.add_all(&self.roster.take_census(lines).unwrap_or_default());
+        let lost = self.roster.take_census(lines).unwrap_or_default();
+        self.missed.add_all(&lost);
+        self.share.purse.forfeit(&lost);
+        self.share.purse.settle(&self.roster, lines);
         if !self.roster.roll_call.is_over() {
             // In mid-load, a domain that has changed its planner too imports nothing until it has a route.
             let is_unfed = |it: &Entry| it.is_loading() && it.state.was_fed && it.state.fed_by.is_none();
@@ -173,6 +187,7 @@ impl FleetPlanner {
         if is_tick && self.stealing && !self.hedges.is_idle() && !self.roster.is_overloaded() {
             self.hedge(lines);
         }
+        self.share.order(lines);
         true
     }
 
@@ -243,7 +258,8 @@ impl FleetPlanner {
             barred.add_all(&entry.state.forgone);
             Some(barred)
         };
-        for (domain, command) in grants.poll_commands(barred, self.stealing, lines.now) {
+        for (domain, command) in grants.poll_commands(barred, &mut self.share.purse, self.stealing, lines.now)
+        {
             let Command::Grant(mut chunks) = command else {
                 self.roster.command(domain, command, lines);
                 continue;
@@ -276,7 +292,9 @@ impl FleetPlanner {
             .filter(|it| it.is_able() && it.state.storage_failures == 0)
             .filter_map(|it| Some(Taker { addr: it.addr, pace: it.pace?, declined: &it.declined }))
             .collect();
-        for (domain, chunks) in self.hedges.poll(&takers, (count, held), grants, lines.now) {
+        for (domain, chunks) in
+            self.hedges.poll(&takers, (count, held), grants, &mut self.share.purse, lines.now)
+        {
             lines.note(Note::Hedge { domain, chunks: chunks.len() });
             self.roster.command(domain, Command::Grant(chunks), lines);
         }
@@ -308,6 +326,7 @@ impl FleetPlanner {
         let now = lines.now;
         let domains = || self.roster.present().map(|entry| &entry.state);
         let named = match self.manifest_source(lines).0 {
+            Source::Lender(_) if self.awaits_share(now) => Vec::new(),
             Source::Lender(_) if self.is_reading() => self.dealt.clone(),
             Source::Lender(lender) if domains().any(|it| it.want == Want::Manifest) => vec![lender],
             _ => Vec::new(),
@@ -326,7 +345,7 @@ impl FleetPlanner {
     fn inquire(&mut self, lines: &mut Lines) {
         let blames = || self.roster.present().map(|entry| entry.state.blame);
         let is_reading = blames().any(|blame| blame.is_reading);
-        let awaits_share = self.share.budget.readers == 0 && self.is_reading();
+        let awaits_share = self.awaits_share(lines.now);
         // A part may have no head, or no lender, until the others have been read.
         let is_taking_turns =
             self.has_parts() && self.can_anyone_read() && !self.roster.grants.granted().is_empty();
@@ -352,7 +371,11 @@ impl FleetPlanner {
         };
         // A seat that has failed is no excuse here, since its mates may be well.
         let is_anyone_absent = !self.is_complete(lines) || self.roster.roll_call.is_anyone_absent();
-        let Some(command) = self.inquiry.poll(self.missing(), hope, is_anyone_absent, lines.now) else {
+        let missing = self.missing();
+        if matches!(missing, Some(Missing::Chunk(chunk)) if !self.share.purse.buy_check(chunk)) {
+            return self.inquiry.put_off();
+        }
+        let Some(command) = self.inquiry.poll(missing, hope, is_anyone_absent, lines.now) else {
             return;
         };
         // The lenders may have stood down over one borrower's wrong name, so some of them hear everyone's.
@@ -399,14 +422,13 @@ impl FleetPlanner {
     }
 
     fn reroute(&mut self, lines: &mut Lines) {
-        let budget = self.share.budget;
+        let budget = self.share.readers;
         // A ring in which every loader has a place.
         let shared = if self.has_parts() { Part::union([]) } else { Part::WHOLE };
         let ring = Ring::new(self.roster.in_need(), &shared);
         let loaders = ring.loaders();
         let is_meshed = ring.is_meshed;
-        let heads =
-            loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
+        let heads = loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget);
         let can_anyone_read = self.can_anyone_read();
         // What a lender of another site reads would cross that site's link twice.
         let sites = BTreeSet::from_iter(loaders.iter().map(|it| &it.state.site));
@@ -417,28 +439,24 @@ impl FleetPlanner {
         };
         let mut lending: Vec<_> = self.roster.present().filter(may_lend).collect();
         lending.sort_by_cached_key(|entry| {
-            let nearest =
-                loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
+            let nearest = loaders.iter().take(budget as usize).map(|to| sites::closeness(entry, to)).max();
             (entry.state.blame.by_any, !entry.is_loading(), Reverse(nearest))
         });
         // Heads whose reads all fail take nothing from it.
-        let count =
-            if can_anyone_read { budget.readers - heads } else { budget.readers.div_ceil(2) } as usize;
+        let count = if can_anyone_read { budget - heads } else { budget.div_ceil(2) } as usize;
         let mut lenders: Vec<_> = lending.iter().flat_map(|entry| &entry.state.lenders).copied().collect();
         // Recruits come one by one, and one that was replaced would still be reading.
         lenders.sort_by_cached_key(|lender| (self.turns.rank(*lender), !self.dealt.contains(lender)));
         lenders.truncate(count);
         self.dealt.clone_from(&lenders);
         self.turns.note(&lenders);
-        let readers = (u64::from(heads) + lenders.len() as u64).max(1);
-        let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.
         let dealt = permits::deal(
-            &Permit { heads: heads.max(1).min(budget.readers), turn: self.turn, lenders, bytes_per_second },
+            &Permit { heads: heads.max(1).min(budget), turn: self.turn, lenders },
             loaders,
             &self.roster,
         );
-        let mut permits = self.handover.settle(dealt, budget.readers, &self.roster);
+        let mut permits = self.handover.settle(dealt, budget, &self.roster);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

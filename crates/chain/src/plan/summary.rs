@@ -151,6 +151,7 @@ impl DomainPlanner {
             is_on_disk: members().any(|state| state.is_on_disk)
                 && !self.roster.present().any(|entry| entry.is_complete() && !entry.state.is_on_disk),
             loaders: self.readers(),
+            prefetchers: self.roster.in_need().filter(|it| it.state.prefetchers > 0).count() as u32,
             lenders: self
                 .roster
                 .present()

@@ -28,8 +28,6 @@ pub struct Follower {
     reported: Time,
     /// Builds up until the next report.
     pub news: Report,
-    /// See [`Message::Capped`].
-    pub capped_bytes: u64,
     /// See [`Report::pace_ms`].
     pub pace: Option<Time>,
     /// Reads that the planner takes for late. It would have them made again, so it hears at once when one lands.
@@ -236,9 +234,6 @@ impl Follower {
             let news = Report { pace_ms, ..mem::take(&mut self.news) };
             self.late.add_all(&news.late);
             self.late.remove_all(&news.gained);
-            if let bytes @ 1.. = mem::take(&mut self.capped_bytes) {
-                self.send(Message::Capped(bytes), lines);
-            }
             self.send(Message::Report(news.into()), lines);
         }
     }

@@ -8,7 +8,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Listing,
+    Listing, Sizes,
     annex::{Annex, whole_exits, whole_ways},
     bounds,
 };
@@ -70,8 +70,8 @@ pub enum Message {
         spent: ChunkSet,
     },
     Report(Box<Report>),
-    /// Ahead of a report: so many more bytes have been read under a cap. Planners may have no manifest to count them by.
-    Capped(u64),
+    /// Answers [`Command::TellSizes`].
+    Sizes(Sizes),
     /// From a follower that has found another planner. The line stays open, and once this is echoed it may join again.
     Leave,
     Command(Command),
@@ -218,6 +218,8 @@ pub struct FollowerState {
     pub first: ChunkSet,
     /// Loading nodes that do not blame their storage, and so can read it.
     pub loaders: u32,
+    /// Loading nodes on which no reader waits.
+    pub prefetchers: u32,
     /// Those of a domain's loaders that are slower than the rest.
     pub slow: u32,
     /// Idle nodes, which can read storage for others.
@@ -386,10 +388,12 @@ pub enum Command {
     Check(ChunkId),
     /// Nobody can supply the version. Fail your load if your own storage has failed it too.
     GiveUp,
-    /// Some node is in the middle of a slow read. Do not fail your load by the clock.
+    /// Some node is in the middle of a slow read, or the version waits for its turn or the cap. Do not fail your load by the clock.
     Wait,
     /// The loaders cannot read storage, or not fast enough. Summon idle members, so that they can lend.
     Recruit,
+    /// The planner needs the lengths of the chunks, to pay for them under a cap.
+    TellSizes,
 }
 
 /// A member's place in its domain.
@@ -490,8 +494,6 @@ pub struct Permit {
     pub turn: u16,
     #[serde(with = "bounds::addrs")]
     pub lenders: Vec<Addr>,
-    /// For each head and each lender.
-    pub bytes_per_second: Option<u64>,
 }
 
 /// Where a lane of some slices leaves a domain, or enters it.

@@ -8,6 +8,7 @@ mod lines;
 mod message;
 mod proxy;
 mod roll;
+mod sizes;
 
 pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
@@ -18,3 +19,4 @@ pub use message::{
 };
 pub use proxy::Proxy;
 pub use roll::{Answer, Coverage, Key, Listing, Reply, Roll, Ticket};
+pub use sizes::Sizes;

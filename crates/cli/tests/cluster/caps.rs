@@ -68,7 +68,7 @@ fn the_cap_on_storage_holds_for_each_readers_first_chunk() -> Result<()> {
     let shape = Shape { files: 1, chunk_bytes: 1 << 20, ..Shape::of(60_000) };
     let (model, since) = (cluster.publish("m", shape)?, Instant::now());
     cluster.load(0, &model)?.served()?;
-    known_bug("P7d", "beyond the cap", || assert!(since.elapsed().as_secs() >= 59, "beyond the cap"));
+    assert!(since.elapsed().as_secs() >= 59, "beyond the cap");
     Ok(())
 }
 

@@ -213,8 +213,9 @@ async fn lend(
         let size = len.min(MAX_LENT_BYTES);
         // Frozen borrowers may hold all the room for minutes. Nothing has been read yet, so refusing costs no second read.
         // At the borrower's own address it is usually held by its own errands, which are worth a longer wait.
-        let own = timeout(Node::PROOF, allowance.take(size)).await.map_err(|_| None)?;
-        let room = (own, timeout(PATIENCE, lender.bytes.acquire_many(size)).await.map_err(|_| None)?);
+        let store = is_patient.then_some(&storage.store);
+        let own = wait_for_room(Node::PROOF, store, allowance.take(size)).await.ok_or(None)?;
+        let room = (own, wait_for_room(PATIENCE, store, lender.bytes.acquire_many(size)).await.ok_or(None)?);
         let may_lend = || timeout(PATIENCE, host.may_lend(model.digest, id, by));
         if !is_patient && (may_lend().await != Ok(true) || host.is_loading(model.digest)) {
             return Err(None);
@@ -268,6 +269,24 @@ async fn lend(
         Err(failure) => {
             host.handle_failed(&model, failure);
             frame::write(connection, &Reply::Failed).await
+        }
+    }
+}
+
+/// A borrower with no other way to the chunk would take a refusal for our storage's. So it keeps its place in the queue
+/// for as long as our `store` is giving bytes to those ahead of it.
+async fn wait_for_room<T>(
+    patience: Duration,
+    store: Option<&Store>,
+    room: impl Future<Output = T>,
+) -> Option<T> {
+    let (mut room, read) = (pin!(room), || store.map(Store::chunk_bytes_read));
+    let (mut last, mut limit) = (read(), patience);
+    loop {
+        match timeout(limit, &mut room).await {
+            Ok(room) => return Some(room),
+            Err(_) if read() == last => return None,
+            Err(_) => (last, limit) = (read(), Node::PROOF),
         }
     }
 }

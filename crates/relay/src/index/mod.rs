@@ -4,7 +4,7 @@ pub mod shared_cap;
 
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
-use chainload_chain::{Action, Budget, Event, Index, Node, Request};
+use chainload_chain::{Action, Event, Index, Node};
 use chainload_model::Digest;
 use tokio::{
     sync::{mpsc, watch},
@@ -26,22 +26,16 @@ struct Indexer {
     sessions: HashMap<Digest, Inbox>,
     /// Our versions may have changed since the index was told them.
     is_stale: bool,
-    /// What the index has given each version that has something to read.
-    budgets: HashMap<Digest, Budget>,
-    /// How many domains divide the rate: see [`shared_cap`].
-    domains: watch::Receiver<u16>,
 }
 
 /// Runs for as long as the agent does, and sleeps while no version is being planned.
 pub async fn run(context: Arc<Context>, mut inputs: mpsc::UnboundedReceiver<Input>) {
     let (mut view, mut losses) = (context.membership.view.clone(), context.cache.losses());
-    let ((reads, asked), (counted, domains)) = (watch::channel(false), watch::channel(1));
+    let ((reads, asked), (counted, mut domains)) = (watch::channel(false), watch::channel(1));
     if !context.config.cross_domain && context.config.max_storage_rate.is_some() {
         tokio::spawn(shared_cap::count(context.caller.clone(), context.membership.clone(), asked, counted));
     }
     let mut it = Indexer {
-        budgets: HashMap::new(),
-        domains,
         began: Instant::now(),
         index: Index::new(context.caller.me, context.config.budget(), Default::default()),
         lines: Lines::new(context.switchboard.clone(), context.index.clone(), None),
@@ -57,7 +51,7 @@ pub async fn run(context: Arc<Context>, mut inputs: mpsc::UnboundedReceiver<Inpu
         tokio::select! {
             _ = inputs.recv_many(&mut batch, 256) => {}
             Ok(()) = view.changed(), if !it.index.is_idle() => view.mark_changed(),
-            Ok(()) = it.domains.changed() => it.budgets.iter().for_each(|(&of, &all)| it.give(of, all)),
+            Ok(()) = domains.changed() => it.index.set_reading_domains(*domains.borrow()),
             _ = losses.recv() => it.is_stale = true,
             _ = ticker.tick(), if !it.index.is_idle() => is_tick = true,
             () = std::future::ready(()), if it.lines.hearing.is_behind => {}
@@ -77,7 +71,7 @@ pub async fn run(context: Arc<Context>, mut inputs: mpsc::UnboundedReceiver<Inpu
         let began = Instant::now();
         batch.drain(..).for_each(|input| it.handle_input(input));
         it.take_turn(is_tick);
-        let is_reading = !it.budgets.is_empty();
+        let is_reading = it.index.is_reading();
         reads.send_if_modified(|was| std::mem::replace(was, is_reading) != is_reading);
         if began.elapsed() >= SLICE {
             tokio::task::yield_now().await;
@@ -90,12 +84,6 @@ impl Indexer {
         self.index.handle(self.began.elapsed(), event);
     }
 
-    fn give(&self, version: Digest, mut budget: Budget) {
-        let domains = u64::from(*self.domains.borrow());
-        budget.bytes_per_second = budget.bytes_per_second.map(|it| it.div_ceil(domains));
-        _ = self.sessions[&version].send(Input::Event(Event::Budget(budget)));
-    }
-
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Event(event) => self.tell(event),
@@ -106,15 +94,11 @@ impl Indexer {
             }
             Input::Involved(version, session) => {
                 self.sessions.insert(version, session);
-                self.budgets.remove(&version);
                 self.index.forget(version);
                 self.is_stale = true;
             }
             Input::Request(version, _) if !self.sessions.contains_key(&version) => {}
             Input::Request(version, request) => {
-                if matches!(request, Request::Budget(None)) {
-                    self.budgets.remove(&version);
-                }
                 self.index.handle_request(self.began.elapsed(), version, request)
             }
             _ => unreachable!("that is for a version's session"),
@@ -126,7 +110,6 @@ impl Indexer {
         let (cache, link, debts) = (&context.cache, &context.traffic.link, &context.switchboard.debts);
         if is_tick || self.is_stale {
             for (version, _) in self.sessions.extract_if(|_, session| session.is_closed()) {
-                self.budgets.remove(&version);
                 self.index.forget(version);
                 self.is_stale = true;
             }
@@ -153,12 +136,7 @@ impl Indexer {
             }
         }
         for (version, answer) in self.index.take_answers() {
-            if let Event::Budget(budget) = answer {
-                self.budgets.insert(version, budget);
-                self.give(version, budget);
-            } else {
-                _ = self.sessions[&version].send(Input::Event(answer));
-            }
+            _ = self.sessions[&version].send(Input::Event(answer));
         }
         if let Some(mut watch) = watch.filter(|_| !is_tick) {
             debts.charge(speakers.into_iter(), watch.lap());

@@ -109,6 +109,35 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     timeout(Duration::from_secs(60), async { while !matches!(ask().await, Reply::Read) {} }).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_borrower_with_no_other_way_waits_for_room_while_storage_gives_bytes() {
+    let mut lender = Lender::new().await;
+    let (relay, published) = (lender.relay.clone(), manifest("a", &[b"lent", b"more"]));
+    lender.borrow_published(0, &published).await;
+    let all = relay.whole.server.lender.bytes.acquire_many(2 * MAX_LENT_BYTES).await;
+    frame::write(&mut lender.line, &(name(&published), 0u32, false, false, true, relay.me)).await.unwrap();
+    let others = async {
+        loop {
+            let stretch = chainload_store::Stretch::raw("a".into(), 0, 4);
+            relay.storage.store.read_into(&stretch, Vec::new()).await.1.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let wait = async {
+        for _ in 0..3 {
+            assert!(matches!(frame::read(&mut lender.line, 16).await.unwrap(), Reply::StillReading));
+        }
+    };
+    tokio::select! { () = wait => {}, _ = others => {} }
+    drop(all);
+    loop {
+        match frame::read(&mut lender.line, 16).await.unwrap() {
+            Reply::StillReading => {}
+            last => return assert!(matches!(last, Reply::Read)),
+        }
+    }
+}
+
 /// A lender, and a member that borrows from it. Of its store only "a" is published, in chunks of 4 bytes.
 struct Lender {
     relay: Arc<Parts>,

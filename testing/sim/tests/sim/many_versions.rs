@@ -132,6 +132,30 @@ fn a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults() 
 }
 
 #[test]
+fn servers_that_arrive_one_by_one_under_a_cap_shut_out_no_other_version() {
+    let model = Model { bytes: 100_000_000, files: 1, chunk_bytes: 1_000_000 };
+    let mut scenario = Scenario { models: vec![model], ..racks(&[4, 4]) };
+    scenario.fleet.max_storage_rate = Some(1_000_000);
+    let scenario = (0..7).fold(scenario, |it, host| it.at(host as f64 * 1.3, load(host)));
+    for report in play(scenario.with_adapter(12.0, 7, 250_000)) {
+        let adapter = report.waits.iter().find(|it| it.model == 1).unwrap();
+        assert!(adapter.took.as_secs_f64() < 3.0, "{report}");
+        assert!((99.5..103.0).contains(&report.slowest(false)), "{report}");
+    }
+}
+
+#[test]
+fn versions_of_few_chunks_that_begin_together_keep_to_the_cap() {
+    let model = Model { bytes: 8_000_000, files: 1, chunk_bytes: 4_000_000 };
+    let mut scenario = Scenario { models: vec![model; 6], ..racks(&[4, 4, 4]) };
+    scenario.fleet.max_storage_rate = Some(2_000_000);
+    for report in play((0..6).fold(scenario, |it, model| it.at(0.0, Step::Load(Who::All, model)))) {
+        // The last chunk then has to be read, and to go round.
+        assert!((23.5..31.0).contains(&report.slowest(false)), "{report}");
+    }
+}
+
+#[test]
 fn small_files_count_against_the_cap_at_their_own_size() {
     let model = Model { bytes: 100_000_000, files: 6, chunk_bytes: 1_000_000 };
     let mut scenario = Scenario { models: vec![model], skewed_files: true, ..racks(&[1]) };

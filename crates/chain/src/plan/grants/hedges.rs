@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::table::GrantTable;
+use super::{purse::Purse, table::GrantTable};
 use crate::{
     Addr, Time, lot,
     timing::{BEAT, LATE_READ},
@@ -63,6 +63,7 @@ impl Hedges {
         takers: &[Taker],
         (count, held): (u32, &ChunkSet),
         grants: &mut GrantTable,
+        purse: &mut Purse,
         now: Time,
     ) -> BTreeMap<Addr, ChunkSet> {
         self.late.retain(|&chunk, late| !held.contains(chunk) && grants.is_granted(late.reader, chunk));
@@ -82,7 +83,9 @@ impl Hedges {
                 it.pace < waited && !it.declined.contains(chunk) && grants.would_read(it.addr, chunk)
             };
             let fit = takers.iter().take_while(|_| is_open && quickest < waited / QUICKER).filter(is_fit);
-            if let Some(taker) = fit.min_by_key(|it| lot(it.addr, chunk.into())) {
+            if let Some(taker) = fit.min_by_key(|it| lot(it.addr, chunk.into()))
+                && !purse.buy([chunk].into_iter().collect(), &grants.first).is_empty()
+            {
                 self.spent += u32::from(late.hedged.replace((taker.addr, now)).is_none());
                 grants.grant_too(taker.addr, chunk);
                 self.granted.insert(chunk);
@@ -124,7 +127,9 @@ mod tests {
                     assert!(hedged.len() <= budget / 2);
                     grants.pool.clear();
                 }
-                for (to, chunks) in hedges.poll(&takers, (count, &none), &mut grants, BEAT * beat) {
+                for (to, chunks) in
+                    hedges.poll(&takers, (count, &none), &mut grants, &mut Purse::default(), BEAT * beat)
+                {
                     assert!(takers[1..].iter().any(|it| it.addr == to && it.pace < BEAT * beat + LATE_READ));
                     assert!(chunks.is_subset(&late.without(&declined).without(&hedged)));
                     assert!(quickest * 4 < BEAT * beat + LATE_READ);

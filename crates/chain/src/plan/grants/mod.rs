@@ -5,6 +5,7 @@ pub mod handover;
 pub mod hedges;
 pub mod inquiry;
 pub mod permits;
+pub mod purse;
 pub mod read_rates;
 pub mod recruiting;
 pub mod share;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::purse::Purse;
 use crate::{
     Action, Addr, Budget, Demand, Request, Time,
     plan::Roster,
@@ -19,9 +20,10 @@ pub struct Share {
     /// For all versions.
     pub whole: Budget,
     /// What plans go by.
-    pub budget: Budget,
+    pub readers: u32,
+    pub purse: Purse,
     /// The schedule's answer to our present demand.
-    given: Option<Budget>,
+    given: Option<u32>,
     /// What it was last told, and when it first was.
     demand: Option<(Demand, Time)>,
     /// All that is left has been granted, so readers fall idle one by one. They are not asked for, and yet are kept, to steal.
@@ -34,11 +36,11 @@ pub struct Share {
 
 impl Share {
     pub fn new(whole: Budget) -> Self {
-        Self { whole, budget: whole, ..Self::default() }
+        Self { whole, readers: whole.readers, purse: Purse::new(whole.bytes_per_second), ..Self::default() }
     }
 
-    pub fn handle_budget(&mut self, budget: Budget) {
-        self.given = self.demand.and(Some(budget));
+    pub fn handle_readers(&mut self, readers: u32) {
+        self.given = self.demand.and(Some(readers));
     }
 
     pub fn has_asked(&self) -> bool {
@@ -50,12 +52,10 @@ impl Share {
         self.given.is_none() && self.demand.is_some_and(|(_, since)| lines.waited(since) < DEAD)
     }
 
-    /// Returns whether the budget has changed.
+    /// Returns whether its readers have changed.
     pub fn settle(&mut self) -> bool {
-        let is_put_off =
-            |it: &Budget| self.is_ending && it.readers < self.budget.readers && it.bytes_per_second.is_none();
-        let new = self.given.filter(|it| !is_put_off(it)).unwrap_or(self.budget);
-        std::mem::replace(&mut self.budget, new) != new
+        let new = self.given.filter(|&it| !self.is_ending || it >= self.readers).unwrap_or(self.readers);
+        std::mem::replace(&mut self.readers, new) != new
     }
 
     /// How many more readers to look for in other domains: none unless the schedule favours the version, and they would gain much.
@@ -65,12 +65,18 @@ impl Share {
         let is_long =
             self.grew + BEAT * 2 <= now && demand.left_bytes as f64 * lasted.div_duration_f64(DEAD) > read;
         // The first reads take a moment, so the cap must be far off.
-        let is_capped = given
+        let is_capped = self
+            .whole
             .bytes_per_second
             .is_some_and(|cap| read == 0.0 || read * 4.0 > cap as f64 * lasted.as_secs_f64());
-        let is_favoured = given.readers > 1 && !is_capped;
+        let is_favoured = given > 1 && !is_capped && !self.purse.is_tight(now);
         let is_worth_it = is_long && is_favoured && self.left >= WORTH_RECRUITING && !self.is_ending;
         if is_worth_it { self.whole.readers - demand.readers } else { 0 }
+    }
+
+    /// Due after any grants.
+    pub fn order(&mut self, lines: &mut Lines) {
+        self.purse.order(self.demand.is_some(), lines);
     }
 
     pub fn ask(&mut self, roster: &Roster, routes: &BTreeMap<Addr, Route>, lines: &mut Lines) {
@@ -92,17 +98,18 @@ impl Share {
             roster.present().map(|it| u64::from(it.state.chunk_bytes)).max().unwrap_or(0).max(1);
         let left = if loading().next().is_some() { roster.lacking() } else { 0 };
         self.left = left;
+        let waiting =
+            loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders.saturating_sub(it.prefetchers)));
+        let is_prefetch = waiting == 0 && loading().all(|it| it.prefetchers > 0 && !it.blame.by_any);
+        let servers = if is_prefetch { servers } else { waiting };
         if self.demand.is_none_or(|(told, _)| told.servers < servers) {
             self.grew = lines.now;
         }
         let demand = Demand {
             servers,
+            is_prefetch,
             left_bytes: u64::from(left) * chunk_bytes,
-            // The mean chunk is near enough to rank versions by, but a cap is a promise.
-            read_bytes: match self.whole.bytes_per_second {
-                Some(_) => roster.capped_bytes,
-                None => roster.grants.landed * chunk_bytes,
-            },
+            read_bytes: roster.grants.landed * chunk_bytes,
             readers: readers.min(left).min(self.whole.readers),
             is_brief: roster.wanted.len(roster.chunk_count().unwrap_or(0)) <= BRIEF_CHUNKS,
             // A read counts even if it is no longer waited for, or an earlier planner granted it.
@@ -116,6 +123,7 @@ impl Share {
         if self.demand.take_if(|_| left == 0).is_some() {
             lines.act(Action::Request(Request::Budget(None)));
             self.given = None;
+            self.purse.handle_withdrawn();
         }
     }
 }

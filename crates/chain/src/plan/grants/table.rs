@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::account::Account;
+use super::{account::Account, purse::Purse};
 use crate::{Addr, Part, Time, talk::Command, timing::BEAT};
 
 /// Rates look back over about this many busy seconds.
@@ -194,6 +194,7 @@ impl GrantTable {
     pub fn poll_commands(
         &mut self,
         held_by: impl Fn(Addr) -> Option<ChunkSet>,
+        purse: &mut Purse,
         may_steal: bool,
         now: Time,
     ) -> Vec<(Addr, Command)> {
@@ -213,22 +214,25 @@ impl GrantTable {
                 askers.push((addr, reader, held));
             }
         }
-        askers.sort_by_key(|(_, reader, _)| reader.returned);
+        // Under a cap there may be only one chunk to give, and an idle reader begins it soonest.
+        askers.sort_by_key(|(_, reader, _)| (reader.returned, reader.granted.len()));
         for (addr, reader, held) in askers {
             let free = reader.part.select(self.pool.without(&held));
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
             let more = reader.asked as usize - chunks.len() as usize;
             chunks.add_all(&abreast(&self.slices, &free.without(&self.first), more));
-            self.pool.remove_all(&chunks);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate(), reader.part.clone()));
-            } else {
+            }
+            let chunks = purse.buy(chunks, &self.first);
+            if !chunks.is_empty() {
+                self.pool.remove_all(&chunks);
                 reader.asked = 0;
                 reader.granted.add_all(&chunks);
                 commands.push((addr, Command::Grant(chunks)));
             }
         }
-        commands.extend(self.overtake(held_by, now));
+        commands.extend(self.overtake(held_by, purse, now));
         for (left, rate, part) in thieves.into_iter().filter(|_| may_steal) {
             // Take as much as makes both finish together.
             commands.extend(self.rob(&part, now, |victim| {
@@ -242,7 +246,12 @@ impl GrantTable {
 
     /// Chunks that go first may come free only after others were granted, as after a census. A reader would not ask
     /// again until it had read those, so the fastest is granted them unasked.
-    fn overtake(&mut self, held_by: impl Fn(Addr) -> Option<ChunkSet>, now: Time) -> Option<(Addr, Command)> {
+    fn overtake(
+        &mut self,
+        held_by: impl Fn(Addr) -> Option<ChunkSet>,
+        purse: &mut Purse,
+        now: Time,
+    ) -> Option<(Addr, Command)> {
         let free = Some(self.pool.common(&self.first)).filter(|free| !free.is_empty())?;
         // What it has just given back would go round and round.
         let is_behind = |it: &Reader| {
@@ -256,7 +265,8 @@ impl GrantTable {
             })
             .filter(|(.., chunks)| !chunks.is_empty())
             .max_by(|(_, a, _), (_, b, _)| a.rate().total_cmp(&b.rate()))?;
-        let chunks = chunks.take_first(MAX_UNASKED_CHUNKS);
+        let chunks = Some(purse.buy(chunks.take_first(MAX_UNASKED_CHUNKS), &self.first))
+            .filter(|it| !it.is_empty())?;
         self.pool.remove_all(&chunks);
         reader.granted.add_all(&chunks);
         Some((addr, Command::Grant(chunks)))
@@ -310,19 +320,23 @@ mod tests {
         let (mut grants, none) = (GrantTable::default(), ChunkSet::default());
         grants.adopt(fast, (0..100).collect());
         grants.adopt(slow, (100..200).collect());
-        assert!(grants.poll_commands(|_| Some(none.clone()), true, ms(1000)).is_empty());
+        assert!(
+            grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, ms(1000)).is_empty()
+        );
         grants.update(slow, &(100..105).collect(), &none, 0);
         grants.update(fast, &(0..100).collect(), &none, 100);
 
-        let commands = grants.poll_commands(|_| Some(none.clone()), true, ms(1000));
+        let commands = grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, ms(1000));
         assert!(
             matches!(commands[..], [(victim, Command::Revoke(88..=92))] if victim == slow),
             "{commands:?}"
         );
-        assert!(grants.poll_commands(|_| Some(none.clone()), true, ms(1001)).is_empty());
+        assert!(
+            grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, ms(1001)).is_empty()
+        );
 
         assert_eq!(grants.update(slow, &none, &(120..200).collect(), 0), 80);
-        let commands = grants.poll_commands(|_| Some(none.clone()), true, ms(1002));
+        let commands = grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, ms(1002));
         assert!(matches!(&commands[..], [(to, Command::Grant(chunks))] if *to == fast && chunks.len() == 80));
     }
 
@@ -332,10 +346,12 @@ mod tests {
         let (mut grants, none, first) = (GrantTable::default(), ChunkSet::default(), ChunkSet::all(1));
         grants.adopt(thief, first.clone());
         grants.adopt(victim, (1..2).collect());
-        (1..=40).for_each(|beat| _ = grants.poll_commands(|_| Some(none.clone()), true, BEAT * beat));
+        (1..=40).for_each(|beat| {
+            _ = grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, BEAT * beat)
+        });
         grants.update(thief, &none, &first, 6);
         grants.pool.clear();
-        let commands = grants.poll_commands(|_| Some(none.clone()), true, BEAT * 41);
+        let commands = grants.poll_commands(|_| Some(none.clone()), &mut Purse::default(), true, BEAT * 41);
         assert!(matches!(commands[..], [(to, Command::Revoke(1))] if to == victim), "{commands:?}");
     }
 
@@ -345,7 +361,7 @@ mod tests {
         let (first, none) = (ChunkSet::all(2), ChunkSet::default());
         let mut grants = GrantTable { first: first.clone(), pool: (30..40).collect(), ..Default::default() };
         let poll = |grants: &mut GrantTable, beats| {
-            grants.poll_commands(|_| Some(ChunkSet::default()), true, BEAT * beats)
+            grants.poll_commands(|_| Some(ChunkSet::default()), &mut Purse::default(), true, BEAT * beats)
         };
         grants.adopt(slow, (10..20).collect());
         grants.adopt(fast, (20..30).collect());
@@ -376,7 +392,7 @@ mod tests {
             (GrantTable { pool: (0..10).collect(), ..GrantTable::default() }, ChunkSet::default());
         grants.adopt(reader, none.clone());
         grants.update(reader, &none, &none, 6);
-        let commands = grants.poll_commands(|_| Some(held.clone()), true, ms(1));
+        let commands = grants.poll_commands(|_| Some(held.clone()), &mut Purse::default(), true, ms(1));
         assert!(
             matches!(&commands[..], [(_, Command::Grant(chunks))] if *chunks == (8..10).collect()),
             "{commands:?}"

@@ -67,8 +67,6 @@ pub struct Roster {
     pub true_count: Option<u32>,
     pub grants: GrantTable,
     pub read_rates: ReadRates,
-    /// What followers have read under a cap. A domain's planner takes it, to pass it on.
-    pub capped_bytes: u64,
     /// Reads that followers have called late, until the planner takes them.
     pub late: Vec<(Addr, ChunkSet)>,
     pub roll_call: RollCall,
@@ -198,7 +196,6 @@ impl Roster {
                 return Some(addr);
             }
             Message::Report(report) => self.handle_report(conn, *report, lines),
-            Message::Capped(bytes) => self.capped_bytes = self.capped_bytes.saturating_add(bytes),
             Message::Present(_) => self.roll_call.handle_answer(conn, true),
             Message::Leave => {
                 self.handle_closed(conn);

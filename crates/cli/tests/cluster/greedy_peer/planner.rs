@@ -91,7 +91,8 @@ async fn take_over(peer: &Peer, version: Digest) -> io::Result<Connection> {
 #[test]
 fn a_cap_of_a_byte_a_second_ends_with_the_planner_that_set_it() -> Result<()> {
     let rates = chainload_lab::Rates { storage_per_node: Some(200_000), ..Default::default() };
-    let cluster = Cluster::start(Spec { rates, ..Spec::new(BINARY, &[1]) })?;
+    let agent_args = vec!["--max-storage-rate=1GB".into()];
+    let cluster = Cluster::start(Spec { rates, agent_args, ..Spec::new(BINARY, &[1]) })?;
     let model = cluster.publish("m", Shape { chunk_bytes: 4096, ..Shape::of(4096 * 500) })?;
     let load = cluster.load(0, &model)?;
     wait_until("it is loading", || cluster.reads(&model).bytes() > 0)?;
@@ -99,8 +100,8 @@ fn a_cap_of_a_byte_a_second_ends_with_the_planner_that_set_it() -> Result<()> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let mut line = runtime.block_on(take_over(&peer, version))?;
     let Command::Plan(mut plan) = Command::Plan(Default::default()) else { unreachable!() };
-    (plan.permit.heads, plan.permit.bytes_per_second) = (1, Some(1));
-    for command in [Command::Plan(plan), Command::Grant(ChunkSet::all(500))] {
+    plan.permit.heads = 1;
+    for command in [Command::Plan(plan), Command::Wait] {
         runtime.block_on(frame::write(&mut line, &Message::Command(command)))?;
     }
     let is_capped =

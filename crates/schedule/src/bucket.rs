@@ -1,0 +1,90 @@
+//! The one bucket from which all reads of storage are paid for, in bytes, before they are granted.
+//!
+//! A version has one order open at a time. Orders are served as in self-clocked fair queueing: each is stamped with when it
+//! would end if every version drew at its weight. So a small one passes a large one, and no share is left unused.
+
+use std::{collections::BTreeMap, time::Duration};
+
+/// What the bucket holds when it is full, in seconds of the cap. It makes up for a late turn of its owner's thread.
+const BURST: f64 = 0.5;
+
+pub struct Bucket<K> {
+    /// What it lacks of being full. Only while an order waits can this be negative, which saves up for a large one.
+    lack: f64,
+    filled: Duration,
+    /// The stamp of the last order that was served.
+    clock: f64,
+    orders: BTreeMap<K, Order>,
+    /// The stamp of each version's last order. Its next follows on from that, unless it has been away.
+    stamps: BTreeMap<K, f64>,
+}
+
+#[derive(Clone, Copy)]
+struct Order {
+    bytes: u64,
+    /// Its bytes over its weight.
+    length: f64,
+    stamp: f64,
+}
+
+impl<K> Default for Bucket<K> {
+    fn default() -> Self {
+        Self {
+            lack: 0.0,
+            filled: Duration::ZERO,
+            clock: 0.0,
+            orders: BTreeMap::new(),
+            stamps: BTreeMap::new(),
+        }
+    }
+}
+
+impl<K: Ord + Copy> Bucket<K> {
+    pub fn order(&mut self, key: K, bytes: u64, weight: f64, now: Duration) {
+        if self.is_idle() {
+            *self = Self { filled: now, ..Self::default() };
+        }
+        let length = bytes as f64 / weight;
+        let stamp = (self.stamps.get(&key).unwrap_or(&self.clock) + length).max(self.clock);
+        self.stamps.insert(key, stamp);
+        self.orders.insert(key, Order { bytes, length, stamp });
+    }
+
+    pub fn withdraw(&mut self, key: K) {
+        self.orders.remove(&key);
+        self.stamps.remove(&key);
+    }
+
+    pub fn is_waiting(&self, key: K) -> bool {
+        self.orders.contains_key(&key)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.orders.is_empty() && self.lack == 0.0
+    }
+
+    /// Returns the orders that are now paid. One that `goes_last` gets only what nobody else wants.
+    pub fn pay(
+        &mut self,
+        bytes_per_second: f64,
+        goes_last: impl Fn(K) -> bool,
+        now: Duration,
+    ) -> Vec<(K, u64)> {
+        self.lack -= bytes_per_second * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
+        let mut queue = Vec::from_iter(self.orders.iter().map(|(&key, &order)| (goes_last(key), order, key)));
+        queue.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.stamp.total_cmp(&b.1.stamp)));
+        // One that has just been paid is about to order again. Those that it would pass wait for the next call.
+        let (mut paid, mut next) = (Vec::new(), (true, f64::INFINITY));
+        for (is_last, Order { bytes, length, stamp }, key) in queue {
+            if self.lack + bytes as f64 > bytes_per_second * BURST || (is_last, stamp) > next {
+                return paid;
+            }
+            (self.lack, self.clock) = (self.lack + bytes as f64, self.clock.max(stamp));
+            next = (is_last, next.1.min((stamp + length).max(self.clock)));
+            self.orders.remove(&key);
+            paid.push((key, bytes));
+        }
+        self.lack = self.lack.max(0.0);
+        paid
+    }
+}
