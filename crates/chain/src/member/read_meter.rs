@@ -38,6 +38,7 @@ pub struct ReadMeter {
     /// When bytes last came or were first waited for, and when none had last come for a pause.
     came_at: Time,
     paused_at: Time,
+    last_byte_at: Time,
     /// See [`ReadRate::at_most`], and when that was.
     at_most: Option<(AtMost, Time)>,
 }
@@ -49,6 +50,9 @@ impl ReadMeter {
         let new = total.saturating_sub(earlier);
         if self.came_at + PAUSE < now {
             self.paused_at = now;
+        }
+        if new > 0 {
+            self.last_byte_at = now;
         }
         if new > 0 || reads.is_none() {
             self.came_at = now;
@@ -69,7 +73,9 @@ impl ReadMeter {
         // A late first byte, or a turn in a queue, gets as long as any other transfer does.
         let has_paused = now < self.paused_at + SPAN;
         let patience = |it: &Reads| if it.is_crowded || has_paused { PROOF } else { SPAN };
-        if let Some(reads) = reads.filter(|it| it.age >= patience(it)) {
+        // Reads that have brought nothing are left to fail, so that the node learns that its storage hangs.
+        let is_slow = |it: &Reads| it.age >= patience(it) && now + BEAT < self.last_byte_at + it.age;
+        if let Some(reads) = reads.filter(is_slow) {
             let most = match self.ticks.iter().rev().find(|it| it.1 > 0) {
                 Some((_, piece)) => per_second(bytes + piece, span),
                 None => per_second(reads.bytes.min(PIECE_BYTES), now - self.came_at),
@@ -102,7 +108,7 @@ mod tests {
                     told.at_most.is_none_or(|most| age >= SPAN && most.rate >= rate * 9 / 10),
                     "{told:?} for {rate}"
                 );
-                assert!(age < PROOF || told.at_most.is_some());
+                assert!(age < PROOF || total <= rate / 2 || told.at_most.is_some());
             }
         }
     }
