@@ -7,8 +7,8 @@ Status: fixed
 
 **Cause.** Only rollouts and fleet evictions waited for the pins.
 
-**Fix.** After a start, a load that might evict waits until the missed pins are in place. It waits at most 1 s for the record, and 15 s for the pins. A load of what the node has, or on an empty node, never waits.
+**Fix.** After a start, a load that might evict waits until the missed pins are in place. It waits at most 1 s for the record, and 15 s for the pins. A load of what is in memory, one from disk into empty memory, and one on an empty node never wait.
 
 **Test.** `a_node_that_returns_pins_before_a_waiting_reader_can_evict`.
 
-**Cost.** Up to 1 s after a start with no registry. A registry that is later than that can still lose the race, since no load may depend on it.
+**Cost.** Up to 1 s after a start with no registry. A registry that is later than that can still lose the race, and so can an agent that was paused or cut off: it cannot tell, and no load may depend on the registry.

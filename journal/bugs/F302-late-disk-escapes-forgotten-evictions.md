@@ -7,8 +7,7 @@ Status: fixed
 
 **Cause.** The node worked out what it had missed only for the copies that it had at that moment.
 
-**Fix.** While a disk is away, the node does not count the record as reviewed, and drops no mark.
+**Fix.** The node notes how far it had read when the disk went. Copies that come back with the disk have missed all since.
+At first the whole node did, which a second test caught: it dropped a copy from memory for an eviction that had named another node.
 
-**Test.** `a_disk_that_returns_late_loses_what_was_evicted_and_keeps_what_was_loaded_since`.
-
-**Cost.** Until that disk returns or is forgotten, an idle copy goes if a forgotten eviction falls in its group, which is one of 1,024.
+**Test.** `a_disk_that_returns_late_loses_what_was_evicted_and_keeps_what_was_loaded_since`, and `a_node_that_is_in_touch_without_its_disk_misses_nothing`.

@@ -1,15 +1,16 @@
 # F306. A restored registry loses confirmed commands, once 512 entries have ended
-Status: fixed
+Status: open
 
-**Found by** a separate test by a model, at the limits.
+**Found by** a separate test by a model, at the limits. 0.4.0 has it too.
 
-**How it showed.** etcd was restored while every agent that had heard an `apply` was down. After 800 evictions those agents returned, and dropped the declaration and its pin.
+**How it shows.** etcd was restored while every agent that had heard an `apply`, a `pin` and a `prefetch` was down. After 800 evictions those agents returned, and dropped all three.
 
-**Cause.** A record took every entry that it lacked, up to its floor, for one that had ended. A restored record never had some of them.
+**Cause.** A record takes every entry that it lacks, up to its floor, for one that has ended. A restored record never had some of them.
 
-**Fix.** The record keeps its 128 widest gaps between edits, for their age, and its floor does not speak for them. A merge leaves the gaps that both sides have.
-A version vector would be exact, but needs a writer for each entry, and a limit on writers. A restore cannot be told from a quiet time, so some gaps must be dropped.
+**Fixed for declarations,** and their tags' moves. An old one of those undoes nothing, so the floor does not apply to them.
 
-**Test.** `what_a_restore_has_lost_comes_back_however_many_entries_have_ended_since_and_only_once`.
+**Tried, and undone.** The record kept its widest gaps between edits, and took back any entry from within one. A second test then had an `unpin` and an `evict` among the 800.
+The record had dropped those, so the pin and the rollout came back over them. A record that forgets must lose one or the other, and an eviction must hold.
+What is left to try is to take back only entries whose group of versions has no later forgotten order. That would save most, but not all.
 
-**Cost.** Up to 4 kB in the record. A gap surely stays until it is five times as old as it is wide, and usually far longer. An agent of 0.4.0 that writes the record drops the gaps.
+**Test.** `a_declaration_that_a_restore_has_lost_comes_back_however_many_entries_have_ended_since`, and `so_does_a_rollout`, which is expected to fail.

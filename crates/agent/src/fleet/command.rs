@@ -124,9 +124,11 @@ impl Commander {
             return None;
         }
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
-        if action == Action::Evict
-            && (fleet.members.is_empty() || !fleet.absent.is_empty() || fleet.doubt.is_some())
-        {
+        let may_be_obeyed = match action {
+            Action::Evict => fleet.members.is_empty() || !fleet.absent.is_empty() || fleet.doubt.is_some(),
+            _ => fleet.members.is_empty() && !fleet.absent.is_empty(),
+        };
+        if may_be_obeyed {
             return None;
         }
         let (mut answers, mut outcomes) = (self.ask_all(&fleet.members, trial, model, 0), Vec::new());

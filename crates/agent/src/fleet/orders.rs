@@ -10,7 +10,7 @@ use std::{
 
 use chainload_cache::{Cache, ManageError, VersionStatus};
 use chainload_client::{
-    ModelRef, Refusal, RefusalKind,
+    ModelRef, Refusal, RefusalKind, Tier,
     command::{Action, Outcome},
 };
 use chainload_model::Digest;
@@ -120,9 +120,14 @@ impl Orders {
     pub async fn await_missed_pins(&self, versions: &[Digest]) {
         let may_evict = || {
             let held = self.cache.manage().versions();
+            let (ours, others): (Vec<_>, Vec<_>) =
+                held.iter().partition(|it| versions.contains(&it.model.digest));
+            let all_are =
+                |so: fn(&VersionStatus) -> bool| ours.iter().filter(|it| so(it)).count() >= versions.len();
+            let is_in_memory =
+                |it: &&VersionStatus| it.tiers.iter().any(|(tier, bytes)| *tier != Tier::Disk && *bytes > 0);
             let is_whole = |it: &VersionStatus| it.tiers.iter().any(|(_, bytes)| *bytes >= it.total_bytes);
-            let has = |digest: &Digest| held.iter().any(|it| it.model.digest == *digest && is_whole(it));
-            held.iter().any(|it| !versions.contains(&it.model.digest)) && !versions.iter().all(has)
+            !all_are(|it| it.ready) && others.iter().any(|it| is_in_memory(it) || !all_are(is_whole))
         };
         if !*self.has_returned.borrow() && self.obeys_by_itself() && self.registry.is_shared() && may_evict()
         {

@@ -6,7 +6,7 @@
 //! A local `pin`, `unpin` or load comes after every order that the node had heard of. It is *unsettled* until the node
 //! has next read the registry. Whatever it finds then may have come before or after, so what keeps a pin or a copy wins.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use chainload_client::{
     ModelRef,
@@ -60,6 +60,9 @@ pub struct Obeyed {
     /// The fleet, and the latest of its orders that has been reviewed.
     #[serde(default)]
     reviewed: Option<(u64, u64)>,
+    /// While a disk is away: the latest that had been reviewed when it went, and the copies that the node has without it.
+    #[serde(default)]
+    without_disk: Option<(u64, BTreeSet<Digest>)>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -102,7 +105,7 @@ impl Node {
 
 impl Obeyed {
     /// Takes in the record of this `fleet` as it is now, and returns what is left to do.
-    /// Unless `held` `is_all` that the node has, what the record forgets meanwhile counts as missed.
+    /// Unless `held` `is_all` that the node has, the other copies miss what the record forgets meanwhile.
     pub fn review(
         &mut self,
         fleet: u64,
@@ -117,7 +120,10 @@ impl Obeyed {
         }
         let reviewed = self.reviewed.filter(|it| it.0 == fleet).map(|it| it.1);
         let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
-        self.reviewed = Some((fleet, reviewed.map_or(latest, |it| if is_all { it.max(latest) } else { it })));
+        self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));
+        let away = self.without_disk.take().filter(|_| reviewed.is_some());
+        let since = away.as_ref().map(|it| it.0).or(reviewed);
+        self.without_disk = since.filter(|_| !is_all).map(|it| (it, held.keys().copied().collect()));
         let mut orders = BTreeMap::<_, Vec<_>>::from_iter(held.keys().map(|&it| (it, Vec::new())));
         for order in wanted.orders.iter().rev().filter(|it| it.verb != Verb::Cancel && me.is_meant_by(it)) {
             orders.entry(order.model.digest).or_default().push(order);
@@ -128,7 +134,8 @@ impl Obeyed {
         for (digest, orders) in orders {
             let (done, held) = (self.versions.entry(digest).or_default(), held.get(&digest));
             let forgotten = wanted.forgotten.up_to(digest);
-            if reviewed.is_some_and(|it| it < forgotten) {
+            let is_back = is_all && away.as_ref().is_some_and(|it| !it.1.contains(&digest));
+            if (if is_back { since } else { reviewed }).is_some_and(|it| it < forgotten) {
                 done.missed = done.missed.max(forgotten);
             }
             let rollout = rollouts.iter().find(|it| it.model.digest == digest).map_or(0, |it| it.number);
@@ -155,7 +162,7 @@ impl Obeyed {
             wanted.orders.iter().map(|it| &it.model).chain(wanted.rollouts.iter().map(|it| &it.model));
         let named = HashSet::<_>::from_iter(named.map(|it| it.digest).chain(held.keys().copied()));
         // An earlier record does not show which marks are still needed.
-        if is_all && reviewed.is_none_or(|it| it <= latest) {
+        if reviewed.is_none_or(|it| it <= latest) {
             self.versions.retain(|digest, it| named.contains(digest) || it.unsettled.is_some());
         }
         duties

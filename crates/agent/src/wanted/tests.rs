@@ -246,6 +246,20 @@ fn a_disk_that_returns_late_loses_what_was_evicted_and_keeps_what_was_loaded_sin
 }
 
 #[test]
+fn a_node_that_is_in_touch_without_its_disk_misses_nothing() {
+    let mut record = Record::default();
+    let mut node = Machine::with([0], &mut record);
+    node.away = [1].into();
+    record.order(Verb::Evict, 0, 2);
+    node.catch_up(&mut record, None);
+    record.evict_others(MOST_SPENT + 2, &targets(0));
+    node.catch_up(&mut record, None);
+    node.cached.append(&mut node.away);
+    node.catch_up(&mut record, None);
+    assert_eq!(node.cached, [0, 1].into());
+}
+
+#[test]
 fn a_node_that_was_last_run_by_0_4_0_obeys_what_the_record_has_since_forgotten() {
     let ([evicted, by_fleet, by_hand], mut record) = ([0, 1, 2], Record { date: 50, ..Record::default() });
     [by_fleet, by_hand].into_iter().for_each(|it| record.order(Verb::Pin, it, 0));

@@ -4,7 +4,6 @@
 //! its number. So any two copies merge, in any order and any number of times, and an old copy undoes nothing.
 
 mod earlier;
-mod gaps;
 mod replica;
 pub(crate) mod seal;
 #[cfg(test)]
@@ -19,7 +18,6 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use self::gaps::Gaps;
 pub(crate) use self::{
     earlier::{EarlierMemory, time_left},
     replica::{Memory, Replica},
@@ -27,6 +25,9 @@ pub(crate) use self::{
 
 /// Of the entries that have ended. They take up to 40 kB, which every agent is sent at each change.
 const MOST_ENDED: usize = 512;
+/// A restored record may never have had an entry below its floor. With these keys it takes one back, since an old one undoes
+/// nothing: a declaration is only ever replaced, and a tag's move counts only for a declaration before it.
+const LASTING: [&str; 2] = ["declared", "tag/"];
 const MOST_ADDRESSES: usize = 32;
 /// The stored countdowns may be this far behind, so an entry lasts up to this much longer for each restart of all agents.
 const MOST_LAG: Duration = Duration::from_secs(600);
@@ -48,10 +49,8 @@ pub struct Record {
     /// Hashes of the registry's addresses, as the fleet's agents have had them.
     addresses: BTreeSet<String>,
     entries: BTreeMap<String, Entry>,
-    /// An entry that is not here, and whose number is no higher, has ended and been dropped, unless it lies in a gap.
+    /// An entry that is not here, and whose number is no higher, has ended and been dropped.
     floor: u64,
-    #[serde(default)]
-    gaps: Gaps,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,20 +121,21 @@ impl Record {
     pub(crate) fn merge(&mut self, other: &Self) {
         // One that was begun apart has not ended what it never had.
         let is_apart = self.fleet.zip(other.fleet).is_some_and(|(ours, theirs)| ours != theirs);
-        let has_dropped = |floor, gaps: &Gaps, number| !is_apart && number <= floor && !gaps.contain(number);
-        let gaps = Gaps::of_both([(&self.gaps, self.highest()), (&other.gaps, other.highest())]);
+        let has_dropped = |floor, key: &str, it: &Entry| {
+            !is_apart
+                && it.number <= floor
+                && !(it.wish.is_some() && LASTING.iter().any(|it| key.starts_with(it)))
+        };
         self.fleet = self.fleet.into_iter().chain(other.fleet).min();
         self.addresses = self.addresses.union(&other.addresses).take(MOST_ADDRESSES).cloned().collect();
-        self.entries.retain(|key, it| {
-            other.entries.contains_key(key) || !has_dropped(other.floor, &other.gaps, it.number)
-        });
+        self.entries.retain(|key, it| other.entries.contains_key(key) || !has_dropped(other.floor, key, it));
         for (key, theirs) in &other.entries {
-            let is_new = || !has_dropped(self.floor, &self.gaps, theirs.number);
-            if self.entries.get(key).map_or_else(is_new, |ours| theirs.beats(ours)) {
+            if self.entries.get(key).map_or(!has_dropped(self.floor, key, theirs), |ours| theirs.beats(ours))
+            {
                 self.entries.insert(key.clone(), theirs.clone());
             }
         }
-        (self.floor, self.gaps) = (self.floor.max(other.floor), gaps);
+        self.floor = self.floor.max(other.floor);
     }
 
     pub(crate) fn begin_edit(&self, date: Duration) -> Edit {
@@ -147,9 +147,6 @@ impl Record {
     }
 
     pub(crate) fn apply(&mut self, edit: &Edit) {
-        if !edit.is_empty() {
-            self.gaps.skip(self.highest(), edit.number);
-        }
         self.entries.extend(edit.changes.clone());
         let mut ended =
             Vec::from_iter(self.entries.values().filter(|it| it.wish.is_none()).map(|it| it.number));

@@ -198,24 +198,24 @@ fn a_record_that_was_begun_afresh_drops_nothing_of_the_real_one_however_much_it_
     assert!([old, new].iter().all(|it| json!(it.record().wishes()) == json!({"pin": 1})));
 }
 
-#[test]
-fn what_a_restore_has_lost_comes_back_however_many_entries_have_ended_since_and_only_once() {
+/// Whether an entry that a restore has lost comes back, once the restored record has dropped many others.
+fn comes_back(key: &str) -> bool {
     let (mut witness, mut stored) = (at("etcd", None), None);
-    write(&mut witness, &mut stored, 1000, |it| it.put("ended".into(), json!(1), None));
+    write(&mut witness, &mut stored, 1000, |it| it.put("first".into(), json!(1), None));
     let (backup, mut other) = (stored.clone(), at("etcd", saved(&witness)));
-    write(&mut witness, &mut stored, 5000, |it| it.put("lost".into(), json!(1), None));
-    let mut second_witness = at("etcd", saved(&witness));
+    write(&mut witness, &mut stored, 5000, |it| it.put(key.into(), json!(1), None));
     stored = backup;
-    let end_much = |agent: &mut Replica, stored: &mut _, date: u64, first: &str| {
-        write(agent, stored, date, |it| it.end(first.into()));
-        for date in (date..).step_by(50).take(MOST_ENDED + 1) {
-            write(agent, stored, date, |it| it.end(date.to_string()));
-        }
-    };
-    end_much(&mut other, &mut stored, 10_000, "ended");
+    (0..2 * MOST_ENDED).for_each(|key| write(&mut other, &mut stored, 9000, |it| it.end(key.to_string())));
     write(&mut witness, &mut stored, 50_000, |_| {});
-    assert_eq!(json!(witness.record().wishes()), json!({"lost": 1}));
-    end_much(&mut other, &mut stored, 60_000, "lost");
-    write(&mut second_witness, &mut stored, 100_000, |_| {});
-    assert_eq!(json!(stored.unwrap().wishes()), json!({}));
+    stored.unwrap().wishes().contains_key(key)
+}
+
+#[test]
+fn a_declaration_that_a_restore_has_lost_comes_back_however_many_entries_have_ended_since() {
+    assert!(comes_back("declared") && comes_back("tag/m:prod"));
+}
+
+#[test]
+fn so_does_a_rollout() {
+    chainload_abilities::known_bug("F306", "it is lost", || assert!(comes_back("rollout/1"), "it is lost"));
 }

@@ -367,3 +367,13 @@ fn gc_keeps_what_a_fleet_pin_names_though_no_node_has_that_pin() -> Result<()> {
     printed(&cluster, 0, &["unpin", &pinned.reference, "--fleet"])?;
     wait_until("it would go once it is unpinned", || is_dropped(&pinned))
 }
+
+#[test]
+fn a_pin_for_a_domain_that_is_wholly_absent_is_obeyed_on_its_return() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let model = held_by(&cluster, &[1])?;
+    stop(&cluster, 1)?;
+    printed(&cluster, 0, &["pin", &model.reference, "--domains=rack-1"])?;
+    cluster.start_agents([1])?;
+    wait_until("it has obeyed", || cached(&cluster, 1, &model)["pinned"] == true)
+}
