@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     manage::OVERTAKEN,
-    wanted::{self, Verb},
+    wanted::{self, Order, Verb, Wanted},
 };
 
 /// A call that is not picked up by now is dropped.
@@ -45,7 +45,7 @@ impl Commander {
         model: &ModelRef,
         targets: &Targets,
     ) -> Result<Report, Refusal> {
-        let relabelled = self.check(model, targets).await?;
+        let relabelled = self.check(action, model, targets).await?;
         let mut report = self.carry_out(action, model, targets).await?;
         let is_named =
             |it: &Member| report.absent.contains(it) || report.outcomes.iter().any(|named| named.0 == *it);
@@ -55,14 +55,27 @@ impl Commander {
     }
 
     /// Refuses a name that fits no node, so that nothing is recorded. Returns the targets that the registry would overlook.
-    async fn check(&self, model: &ModelRef, targets: &Targets) -> Result<Vec<Member>, Refusal> {
+    async fn check(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        targets: &Targets,
+    ) -> Result<Vec<Member>, Refusal> {
         if *targets == Targets::default() {
             return Ok(Vec::new());
         }
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
         let relabelled = self.surveyor.relabelled(&fleet.unselected, targets).await;
+        // Its nodes may have gone long ago.
+        let ends_a_pin = || {
+            let wanted = Wanted::of(&self.registry.known_wishes());
+            action == Action::Unpin
+                && wanted
+                    .pins(model.digest)
+                    .any(|it| Order::new(Verb::Unpin, model, targets, 0).reaches(&it.targets))
+        };
         match targets.unmatched(fleet.members.iter().chain(&fleet.absent).chain(&relabelled)) {
-            Some(names) if fleet.doubt.is_none() => {
+            Some(names) if fleet.doubt.is_none() && !ends_a_pin() => {
                 let cause = format_args!("the fleet has no {names}, so nothing has changed; check the name");
                 Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause))
             }

@@ -79,7 +79,9 @@ impl Surveyor {
         match (copied, own) {
             (Ok((used, seconds)), Some(own)) => {
                 let wanted = Wanted::of(&self.registry.known_wishes());
-                own.used.extend(versions.iter().map(|it| it.0).filter(|&it| wanted.pins(it)).chain(used));
+                own.used.extend(
+                    versions.iter().map(|it| it.0).filter(|&it| wanted.pins(it).next().is_some()).chain(used),
+                );
                 status.uses_kept_seconds = self.registry.is_shared().then_some(seconds);
             }
             (copied, _) => {

@@ -71,10 +71,10 @@ impl Wanted {
         Self { rollouts, orders, forgotten: Forgotten::of(wishes) }
     }
 
-    /// Whether a fleet command's pin of it stands, be its nodes there or not.
-    pub fn pins(&self, digest: Digest) -> bool {
-        let orders = self.orders.iter().filter(|it| it.model.digest == digest && it.local_to.is_none());
-        orders.clone().any(|it| it.stands(orders.clone()))
+    /// The fleet commands' pins of it that stand, be their nodes there or not.
+    pub fn pins(&self, digest: Digest) -> impl Iterator<Item = &Order> {
+        let orders = self.orders.iter().filter(move |it| it.model.digest == digest && it.local_to.is_none());
+        orders.clone().filter(move |it| it.stands(orders.clone()))
     }
 }
 

@@ -93,7 +93,7 @@ impl Order {
         })
     }
 
-    pub(super) fn new(verb: Verb, model: &ModelRef, targets: &Targets, number: u64) -> Self {
+    pub fn new(verb: Verb, model: &ModelRef, targets: &Targets, number: u64) -> Self {
         let (declared_on, local_to, key) = Default::default();
         Self { verb, model: model.clone(), targets: targets.clone(), number, declared_on, local_to, key }
     }
@@ -106,7 +106,7 @@ impl Order {
     }
 
     /// Whether every node that is one of these `targets` takes it up.
-    fn reaches(&self, targets: &Targets) -> bool {
+    pub fn reaches(&self, targets: &Targets) -> bool {
         fn has_all<T: Ord>(all: &[T], some: &[T]) -> bool {
             BTreeSet::from_iter(all).is_superset(&some.iter().collect())
         }

@@ -377,3 +377,23 @@ fn a_pin_for_a_domain_that_is_wholly_absent_is_obeyed_on_its_return() -> Result<
     cluster.start_agents([1])?;
     wait_until("it has obeyed", || cached(&cluster, 1, &model)["pinned"] == true)
 }
+
+#[test]
+fn the_pin_of_a_pool_that_no_longer_exists_can_be_ended() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let pool = [("--labels", "pool=old")];
+    cluster.start_agents([0])?;
+    let mut first = start_with(&cluster, 1, &pool)?;
+    await_keys(&cluster, "members", 2)?;
+    let model = held_by(&cluster, &[1])?;
+    printed(&cluster, 0, &["pin", &model.reference, "--select=pool=old"])?;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&first.0), Signal::TERM)?;
+    first.exit_code()?;
+    let _relabelled = start_with(&cluster, 1, &[("--labels", "pool=new")])?;
+    await_keys(&cluster, "members", 2)?;
+    let (_, said) = outcome(&cluster, 0, &["unpin", &model.reference, "--select=pool=old"])?;
+    assert!(!said.contains("nothing has changed"), "{said}");
+    let (_, said) = outcome(&cluster, 0, &["unpin", &model.reference, "--select=pool=old"])?;
+    assert!(said.contains("nothing has changed"), "the pin still stands: {said}");
+    Ok(())
+}
