@@ -29,6 +29,9 @@ const SILENCE: Duration = Duration::from_secs(30);
 const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
 
 const MAX_REFUSAL_BYTES: usize = 4096;
+/// GCS unpacks such an object as it sends it, and ignores any range.
+const UNPACKED: &str =
+    "it is stored with `Content-Encoding: gzip`, and cannot be read in ranges; upload it uncompressed";
 
 /// Marks a request whose caller decides how long to wait.
 #[derive(Clone)]
@@ -102,6 +105,13 @@ impl Requests {
         }
         let asked = request.headers().get(RANGE).cloned();
         let mut answer = self.client.execute(request).await?;
+        let is_gzipped =
+            answer.headers().get("x-goog-stored-content-encoding").is_some_and(|it| it == "gzip");
+        if answer.status() == StatusCode::OK && is_gzipped && length_of(&answer).is_none() {
+            let (mut head, _) = answer.into_parts();
+            head.status = StatusCode::UNPROCESSABLE_ENTITY;
+            return Ok(HttpResponse::from_parts(head, UNPACKED.to_owned().into()));
+        }
         if answer.status() == StatusCode::OK
             && let Some(range) = range_of(asked, &answer)
         {

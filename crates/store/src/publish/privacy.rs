@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 
 use chainload_model::{Manifest, ModelRef};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::PutPayload;
 
 use super::narrowing::word_path;
@@ -16,6 +16,7 @@ use crate::{
         Backend,
         listed::ListedFile,
         modes::{Access, admit_readers},
+        remote::Remote,
     },
     blocking, is_source,
     layout::{OWN_FOLDER, manifest_path, parse_path},
@@ -73,17 +74,19 @@ impl Store {
             return Ok(());
         }
         if let (Some(files), Some(stranger)) = (files, remote.as_a_stranger()) {
-            let is_public = async |file: &ListedFile| {
-                let Ok(path) = parse_path(&file.path) else { return false };
+            let look = async |remote: &Remote, file: &ListedFile| {
+                let path = parse_path(&file.path)?;
                 match file.size {
-                    0 => retrying(|| stranger.read_start(&path, 0)).await.is_ok(),
-                    _ => retrying(|| stranger.read(&path, 0, 1, |_| {})).await.is_ok(),
+                    0 => retrying(|| remote.read_start(&path, 0)).await.map(drop),
+                    _ => retrying(|| remote.read(&path, 0, 1, |_| {})).await,
                 }
             };
-            if stream::iter(files).map(is_public).buffer_unordered(PROBES_IN_FLIGHT).all(async |it| it).await
-            {
+            let looks = stream::iter(files).map(|file| look(&stranger, file).map_err(move |_| file));
+            let Err(file) = looks.buffer_unordered(PROBES_IN_FLIGHT).try_collect::<()>().await else {
                 return Ok(());
-            }
+            };
+            // A login is not what it lacks if we cannot read it either.
+            look(remote, file).await?;
         }
         Err(StoreError::Invalid(format!(
             "{subject} needs a login, and the bucket's rules for it may not cover .chainload/, which shows file names, \

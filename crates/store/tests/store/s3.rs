@@ -73,3 +73,23 @@ async fn a_wrong_key_is_denied() {
     let published = store.publish("m", "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await;
     assert!(matches!(published, Err(StoreError::Denied { .. })), "{published:?}");
 }
+
+#[tokio::test]
+async fn an_object_that_the_bucket_unpacks_is_refused_for_good_and_the_error_says_why() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!(
+        "s3://bucket?endpoint=http://{}&access_key_id=me&secret_access_key=it",
+        listener.local_addr().unwrap()
+    );
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            _ = stream.read(&mut [0; 4096]).await;
+            let answer =
+                "HTTP/1.1 200 OK\r\nx-goog-stored-content-encoding: gzip\r\nConnection: close\r\n\r\n{}";
+            _ = stream.write_all(answer.as_bytes()).await;
+        }
+    });
+    let error = open_bucket(&url).read("m/tokenizer.json", 0, 1).await.unwrap_err();
+    assert!(error.is_permanent() && error.to_string().contains("gzip"), "{error}");
+}
