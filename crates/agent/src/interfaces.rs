@@ -46,12 +46,17 @@ pub fn addresses_that_lead_out() -> Vec<(IpAddr, String)> {
     found.into_iter().map(|it| (it.ip(), it.name)).collect()
 }
 
-/// Which of a name's addresses to advertise, and why peers may not reach it. One that is not ours may be a NAT's.
+/// Which of a name's addresses to advertise, and why peers may not reach it. One that is not ours may be a NAT's, or be
+/// stale, and only the operator knows which. `interfaces` is empty if they cannot be listed.
 pub fn choose(named: &[IpAddr], interfaces: &[(IpAddr, bool)]) -> Option<(IpAddr, Option<&'static str>)> {
-    let mut likely = named.iter().filter(|&&ip| !interfaces.contains(&(ip, false)));
-    Some(match likely.next() {
-        Some(&ip) => (ip, likely.any(|&it| it != ip).then_some("this node's name has other addresses too")),
-        None => (*named.first()?, Some("it belongs to an interface that leads only to this machine")),
+    let ours = |leads_out| {
+        named.iter().filter(move |&&ip| interfaces.is_empty() || interfaces.contains(&(ip, leads_out)))
+    };
+    Some(match ours(true).next() {
+        Some(&ip) => {
+            (ip, ours(true).any(|&it| it != ip).then_some("this node's name has other addresses too"))
+        }
+        None => (*ours(false).next()?, Some("it belongs to an interface that leads only to this machine")),
     })
 }
 
@@ -158,5 +163,12 @@ fn a_container_bridge_is_advertised_only_for_want_of_another_address_and_never_i
     let choose =
         |named| choose(named, &[(bridge, false), (card, true)]).map(|(ip, doubt)| (ip, doubt.is_some()));
     let named = [&[bridge, card, card][..], &[bridge], &[other, card], &[]];
-    assert_eq!(named.map(choose), [Some((card, false)), Some((bridge, true)), Some((other, true)), None]);
+    assert_eq!(named.map(choose), [Some((card, false)), Some((bridge, true)), Some((card, false)), None]);
+}
+
+#[test]
+fn an_address_that_the_machine_is_known_not_to_have_is_never_advertised() {
+    let [stale, card] = [1, 2].map(|it| IpAddr::from([192, 0, 2, it]));
+    assert_eq!(choose(&[stale], &[(card, true)]), None);
+    assert_eq!(choose(&[stale], &[]), Some((stale, None)));
 }
