@@ -235,6 +235,9 @@ impl Keeper {
             if let Some(text) = text {
                 self.hear(&text);
             }
+            if self.was_lately_emptied() {
+                reporter.emptied();
+            }
             if self.is_behind() {
                 if self.fleet().is_none() && reporter.is_fleet_large() {
                     let mut wishes = self.wishes.subscribe();

@@ -13,6 +13,7 @@ mod etcd;
 mod keeper;
 mod kubernetes;
 pub mod memory;
+mod patience;
 mod peer;
 mod publisher;
 mod record;
@@ -133,7 +134,7 @@ impl Registry {
         })))
     }
 
-    /// `None` only at the start, for at most 30 s.
+    /// `None` only at the start: for 30 s at most, or 50 s if the registry is answering.
     pub fn view(&self) -> watch::Receiver<Option<View>> {
         self.0.view.clone()
     }

@@ -24,6 +24,9 @@ pub struct View {
     /// Each domain's senior member, in the order in which they stand for fleet planner. Most agents know
     /// only the councils: the fleet's, and then those of their own sites.
     pub seats: Vec<Peer>,
+    /// The registry has not answered, and nobody is remembered.
+    #[serde(skip)]
+    pub is_guess: bool,
 }
 
 impl Peer {
@@ -39,8 +42,12 @@ impl Peer {
 }
 
 impl View {
+    pub fn new(members: Vec<Peer>, seats: Vec<Peer>) -> Self {
+        Self { members, seats, is_guess: false }
+    }
+
     pub(crate) fn alone(me: &Peer) -> Self {
-        Self { members: vec![me.clone()], seats: vec![me.clone()] }
+        Self::new(vec![me.clone()], vec![me.clone()])
     }
 }
 

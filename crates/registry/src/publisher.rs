@@ -16,13 +16,17 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{MAX_PEERS, Peer, View, departures::Departures, driver::LATELY, memory};
+use crate::{MAX_PEERS, Peer, View, departures::Departures, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
 /// Each agent that thinks itself alone reads a copy from storage. So this outlasts a registry that is restarting, or
-/// short of CPU in a mass start. To wait longer would gain nothing, since a load that is given nothing then reads anyway.
+/// short of CPU in a mass start. It begins again with each sign of life.
 const WAIT_WITHOUT: Duration = Duration::from_secs(30);
+/// No load may go a minute without a chunk, whatever the registry does.
+const LONGEST_WAIT: Duration = Duration::from_secs(50);
+/// From this many members on, a domain is a crowd by itself.
+const CROWD: usize = 64;
 /// After the registry has forgotten everyone, peers get three leases' time to come back.
 const LINGER: Duration = Duration::from_secs(30);
 
@@ -37,7 +41,7 @@ pub struct Reporter {
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
-    /// It lists a whole council of domains.
+    /// It lists a whole council of domains, or a crowd in ours.
     large: Arc<AtomicBool>,
     /// When we last found that the registry had dropped us.
     forgotten: watch::Sender<Option<Instant>>,
@@ -48,6 +52,7 @@ pub struct Reporter {
 
 enum Report {
     Failed,
+    Answered,
     Listed {
         view: View,
         term: Term,
@@ -76,7 +81,9 @@ pub fn start(
     }
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
-    let (stored, current, stalled, large, forgotten, departures) = Default::default();
+    let (stored, current, stalled, large, forgotten) = Default::default();
+    let departures = Arc::<Mutex<Departures>>::default();
+    departures.lock().handle_view(&remembered.0, Instant::now());
     (Reporter { labels, reports, stored, current, stalled, large, forgotten, remembered, departures }, view)
 }
 
@@ -111,6 +118,13 @@ impl Reporter {
         _ = self.reports.send(Report::Failed);
     }
 
+    /// The registry is at work, though it has yet to give a view.
+    pub fn answered(&self) {
+        if !self.is_current() {
+            _ = self.reports.send(Report::Answered);
+        }
+    }
+
     /// Returns what it was before.
     pub fn set_stalled(&self, is_stalled: bool) -> bool {
         self.stalled.swap(is_stalled, Relaxed)
@@ -122,6 +136,12 @@ impl Reporter {
 
     pub fn forgotten(&self) {
         self.forgotten.send_replace(Some(Instant::now()));
+        self.emptied();
+    }
+
+    /// The registry has lost data, though perhaps before this agent started.
+    pub fn emptied(&self) {
+        self.departures.lock().handle_loss(Instant::now());
     }
 
     pub fn was_lately_forgotten(&self) -> bool {
@@ -134,14 +154,16 @@ impl Reporter {
     }
 
     pub fn missing_since_a_loss(&self) -> Vec<Peer> {
-        let has_lost_us = self.forgotten.borrow().is_some_and(|at| at.elapsed() < LATELY);
-        if has_lost_us { self.departures.lock().lately(Instant::now()) } else { Vec::new() }
+        self.departures.lock().since_a_loss(Instant::now())
     }
 
     pub fn listed(&self, view: View, term: Term) {
         self.departures.lock().handle_view(&view, Instant::now());
         self.current.store(true, Relaxed);
-        self.large.store(view.seats.len() >= chainload_chain::council::SIZE, Relaxed);
+        self.large.store(
+            view.seats.len() >= chainload_chain::council::SIZE || view.members.len() >= CROWD,
+            Relaxed,
+        );
         _ = self.reports.send(Report::Listed { view, term });
     }
 
@@ -174,6 +196,7 @@ struct Publisher {
     /// What to publish if nothing has been listed by `give_up`.
     remembered: Option<View>,
     give_up: Instant,
+    began: Instant,
     listed: Option<View>,
     term: Option<Term>,
     /// Known before the last rejoin, and not listed since.
@@ -188,6 +211,7 @@ impl Publisher {
             me,
             remembered,
             give_up,
+            began: now,
             listed: None,
             term: None,
             lingering: View::default(),
@@ -198,7 +222,10 @@ impl Publisher {
     fn handle_report(&mut self, report: Report, now: Instant) {
         match report {
             Report::Failed if self.remembered.is_some() => self.give_up = now,
-            Report::Failed => {}
+            Report::Answered if self.remembered.is_none() => {
+                self.give_up = (now + WAIT_WITHOUT).min(self.began + LONGEST_WAIT);
+            }
+            Report::Failed | Report::Answered => {}
             Report::Flush(done) => _ = done.send(()),
             Report::Listed { view, term } => {
                 let rejoined = self.term.replace(term) != Some(term);
@@ -225,7 +252,8 @@ impl Publisher {
 
     fn handle_time(&mut self, now: Instant) {
         if self.listed.is_none() && now >= self.give_up {
-            let view = self.remembered.take().unwrap_or_else(|| View::alone(&self.me));
+            let view =
+                self.remembered.take().unwrap_or_else(|| View { is_guess: true, ..View::alone(&self.me) });
             let (members, seats) = (view.members.len(), view.seats.len());
             tracing::warn!(members, seats, "no answer from the registry; going on with the peers last known");
             self.listed = Some(view);
@@ -255,6 +283,7 @@ impl Publisher {
         Some(View {
             members: tidy([&listed.members, &self.lingering.members, std::slice::from_ref(me)]),
             seats: tidy([&listed.seats, &self.lingering.seats, &[]]),
+            is_guess: listed.is_guess,
         })
     }
 }
@@ -268,10 +297,7 @@ mod tests {
     }
 
     fn listing(members: &[Peer], lease: i64) -> Report {
-        Report::Listed {
-            view: View { members: members.into(), seats: vec![] },
-            term: Term { lease, entry: 1 },
-        }
+        Report::Listed { view: View::new(members.into(), vec![]), term: Term { lease, entry: 1 } }
     }
 
     #[test]
@@ -286,6 +312,17 @@ mod tests {
         assert_eq!(wait(false, vec![]), 30.0);
         assert_eq!(wait(true, vec![]), 1.0);
         assert_eq!(wait(true, vec![Report::Failed]), 0.5);
+    }
+
+    #[test]
+    fn a_registry_that_is_answering_is_awaited_for_longer_but_not_for_a_minute() {
+        let start = Instant::now();
+        let wait = |remembered: bool, at| {
+            let mut publisher = Publisher::new(peer(1), remembered.then(View::default), start);
+            publisher.handle_report(Report::Answered, start + Duration::from_millis(at));
+            (publisher.deadline().unwrap() - start).as_secs()
+        };
+        assert_eq!([wait(false, 10_000), wait(false, 29_000), wait(true, 500)], [40, 50, 1]);
     }
 
     #[test]

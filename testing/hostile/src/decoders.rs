@@ -158,7 +158,7 @@ fn peers(bytes: &[u8]) -> bool {
 fn peers_seeds() -> Vec<Vec<u8>> {
     let peer =
         |addr: &str| Peer { node: "n".into(), domain: "d".into(), addr: addr.parse().expect("an address") };
-    let view = View { members: vec![peer("10.0.0.1:7400")], seats: vec![peer("[::1]:7400")] };
+    let view = View::new(vec![peer("10.0.0.1:7400")], vec![peer("[::1]:7400")]);
     vec![memory::encode(&view).into_bytes(), json!(view).to_string().into_bytes()]
 }
 

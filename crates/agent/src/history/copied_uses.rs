@@ -73,6 +73,8 @@ impl CopiedUses {
     async fn keep_sent(self: Arc<Self>) {
         let send = async {
             let mut seen = None;
+            // A busy registry is left to answer those who are joining.
+            _ = self.registry.view().wait_for(Option::is_some).await;
             loop {
                 seen = Some(self.uses.until_changed(seen).await);
                 sleep(MOST_DELAY.mul_f64(fastrand::f64())).await;

@@ -1,21 +1,24 @@
 //! Members in a directory. On its own machine an entry lives while it is locked, which the kernel ends however its
 //! process dies. To other machines it lives while it is being renewed, by the file system's clock.
+//!
+//! Each opening of a file may be a request to a server. So an agent reads an entry when it first sees it, and then keeps
+//! an eye on only a few. It deletes those that have died, and the others learn of that from the listing.
 
 use std::{
-    cell::OnceCell,
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{DirEntryExt, FileExt},
     path::{Path, PathBuf},
     sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
 
 use chainload_model::Digest;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{if_there, new_draft, number_of, paths_in};
+use super::{entries_in, if_there, new_draft, number_of, overlap::overlap, paths_in};
 use crate::{
     Labels, Peer, Roster, View,
     driver::LATELY,
@@ -32,6 +35,8 @@ const MARK_EVERY: Duration = Duration::from_secs(60);
 const SEAT_WATCHERS: usize = 3;
 /// The others read only this many of the most senior seats: enough to find the fleet's planner.
 const SEATS_FOR_JUNIORS: usize = 8;
+/// In each poll an agent checks this many of the most senior, and of those just before it.
+const WATCHED: usize = 8;
 
 static MACHINE: LazyLock<String> =
     LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
@@ -54,7 +59,12 @@ pub struct Places {
     seat: Option<Entry>,
     marked: Option<Instant>,
     pub term: Term,
+    members: Known,
+    seats: Known,
 }
+
+/// The living of one folder as of the last poll, by path and inode.
+type Known = HashMap<(PathBuf, u64), Peer>;
 
 struct Entry {
     path: PathBuf,
@@ -65,7 +75,7 @@ struct Entry {
 /// One look at the directory.
 pub struct Look<'a> {
     root: &'a Path,
-    now: OnceCell<SystemTime>,
+    now: Mutex<Option<SystemTime>>,
 }
 
 impl Places {
@@ -84,15 +94,19 @@ impl Places {
             self.term.entry += 1;
             self.member = Some(look.add(&domain, &card)?);
         }
-        let members = look.living(&domain, usize::MAX)?;
+        reporter.answered();
+        let members = look.follow(&domain, self.member.as_ref(), &mut self.members)?;
         let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
         if rank > 0 {
             self.seat = None;
         } else if !look.renew(&mut self.seat, me)? {
             self.seat = Some(look.add(&seats, &card)?);
         }
-        let seats = look.living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
-        Ok(View { members, seats })
+        let seats = match rank < SEAT_WATCHERS {
+            true => look.follow(&seats, self.seat.as_ref(), &mut self.seats)?,
+            false => look.most_senior(&seats, SEATS_FOR_JUNIORS)?,
+        };
+        Ok(View::new(members, seats))
     }
 }
 
@@ -105,27 +119,29 @@ impl Drop for Entry {
 
 impl<'a> Look<'a> {
     pub fn at(root: &'a Path) -> Self {
-        Self { root, now: OnceCell::new() }
+        Self { root, now: Mutex::default() }
     }
 
     pub fn has_met_other_machines(&self) -> bool {
-        self.now.get().is_some()
+        self.now.lock().is_some()
     }
 
     pub fn roster(&self) -> io::Result<Roster> {
         let alarm = self.check_room().err();
         let alarm = alarm.map(|it| format!("agents cannot register in {}: {it}", self.root.display()));
         let mut roster = Roster { alarm, ..Roster::default() };
-        for domain in paths_in(&self.root.join("members"))? {
-            roster.registered.extend(self.living(&domain, usize::MAX)?);
-        }
+        let entries = overlap(&paths_in(&self.root.join("members"))?, |it| paths_in(it))?.concat();
+        roster.registered.extend(overlap(&entries, |it| self.read_living(it))?.into_iter().flatten());
         let registered = HashSet::<_>::from_iter(roster.registered.clone());
-        for path in paths_in(&self.root.join("marks"))? {
-            let Some((file, Card { peer, labels, .. })) = open(&path)? else { continue };
-            if !registered.contains(&peer) && self.age(&file)? > LATELY {
+        let marks = overlap(&paths_in(&self.root.join("marks"))?, |path| {
+            let Some((file, card)) = open(path)? else { return Ok(None) };
+            if !registered.contains(&card.peer) && self.age(&file)? > LATELY {
                 _ = fs::remove_file(path);
-                continue;
+                return Ok(None);
             }
+            Ok(Some(card))
+        })?;
+        for Card { peer, labels, .. } in marks.into_iter().flatten() {
             roster.labels.insert(peer.clone(), labels);
             roster.absent.push(peer);
         }
@@ -147,23 +163,20 @@ impl<'a> Look<'a> {
         // Where nothing can be locked, as on Lustre by default, the entry is to everybody as another machine's is.
         let machine = lock.lock().map_or(Some("none".into()), |()| card.machine.clone());
         lock.write_all(&serde_json::to_vec(&Card { machine, ..card.clone() })?)?;
+        // That sends it to a file server. Whoever found it empty would delete it.
+        drop(lock.try_clone()?);
         let mut number = 0;
-        let (path, earlier) = loop {
-            let earlier = paths_in(folder)?;
+        let path = loop {
             // Another machine's entry may be missing from a cached listing.
-            number = earlier.iter().filter_map(|it| number_of(it)).fold(number, u64::max) + 1;
+            number = paths_in(folder)?.iter().filter_map(|it| number_of(it)).fold(number, u64::max) + 1;
             let path = folder.join(format!("{number:010}"));
             match fs::hard_link(&draft, &path) {
-                Ok(()) => break (path, earlier),
+                Ok(()) => break path,
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 Err(error) => return Err(error),
             }
         };
         fs::remove_file(draft)?;
-        // The highest number is never swept, so numbers keep rising.
-        for dead in earlier.iter().filter(|path| matches!(self.read_living(path), Ok(None))) {
-            _ = fs::remove_file(dead);
-        }
         Ok(Entry { path, lock, renewed: Instant::now() })
     }
 
@@ -181,9 +194,48 @@ impl<'a> Look<'a> {
         Ok(true)
     }
 
-    /// The `limit` most senior live peers in a folder.
-    fn living(&self, folder: &Path, limit: usize) -> io::Result<Vec<Peer>> {
-        paths_in(folder)?.iter().filter_map(|path| self.read_living(path).transpose()).take(limit).collect()
+    /// So many live peers in a folder.
+    fn most_senior(&self, folder: &Path, count: usize) -> io::Result<Vec<Peer>> {
+        paths_in(folder)?.iter().filter_map(|path| self.read_living(path).transpose()).take(count).collect()
+    }
+
+    /// All that are alive in a folder, as far as we and their neighbours have seen.
+    fn follow(&self, folder: &Path, own: Option<&Entry>, known: &mut Known) -> io::Result<Vec<Peer>> {
+        let mut keys = Vec::from_iter(entries_in(folder)?.iter().map(|it| (it.path(), it.ino())));
+        keys.sort();
+        let last = keys.iter().filter_map(|it| number_of(&it.0)).max();
+        let own = keys.iter().position(|it| own.is_some_and(|own| own.path == it.0)).unwrap_or(0);
+        let neighbours = keys[..own].iter().rev().chain(keys[own..].iter().rev());
+        // Nobody may delete the highest number, so that numbers keep rising. So everybody checks it.
+        let mut due =
+            Vec::from_iter(keys.iter().filter(|it| !known.contains_key(it) || number_of(&it.0) == last));
+        let (mut checked, mut reach) = (HashSet::new(), WATCHED);
+        // Beyond one that has died there may be any number, which nobody is left to check.
+        loop {
+            due.extend(keys.iter().take(reach).chain(neighbours.clone().take(reach)));
+            due.retain(|&it| checked.insert(it));
+            let found = overlap(&due, |(path, _)| {
+                let peer = self.read_living(path)?;
+                if peer.is_none() && number_of(path).is_some_and(|it| Some(it) != last) {
+                    _ = fs::remove_file(path);
+                }
+                Ok(peer)
+            })?;
+            for (key, peer) in due.drain(..).zip(found) {
+                match peer {
+                    Some(peer) => known.insert(key.clone(), peer),
+                    None => known.remove(key),
+                };
+            }
+            let mut ends = [keys.get(reach - 1), neighbours.clone().nth(reach - 1)].into_iter().flatten();
+            if ends.all(|it| known.contains_key(it)) {
+                break;
+            }
+            reach *= 2;
+        }
+        let living = Vec::from_iter(keys.iter().filter_map(|it| known.remove_entry(it)));
+        *known = living.iter().cloned().collect();
+        Ok(living.into_iter().map(|(_, peer)| peer).collect())
     }
 
     fn read_living(&self, path: &Path) -> io::Result<Option<Peer>> {
@@ -199,15 +251,14 @@ impl<'a> Look<'a> {
 
     /// Against a file that is made for the purpose, so that no machine's clock need be right.
     fn age(&self, file: &File) -> io::Result<Duration> {
-        if self.now.get().is_none() {
+        let (modified, mut now) = (file.metadata()?.modified()?, self.now.lock());
+        if now.is_none() {
             let (draft, probe) = new_draft(self.root)?;
-            let now = probe.metadata()?.modified()?;
+            *now = Some(probe.metadata()?.modified()?);
             drop(probe);
             fs::remove_file(draft)?;
-            _ = self.now.set(now);
         }
-        let modified = file.metadata()?.modified()?;
-        Ok(self.now.get().and_then(|now| now.duration_since(modified).ok()).unwrap_or_default())
+        Ok(now.and_then(|now| now.duration_since(modified).ok()).unwrap_or_default())
     }
 }
 

@@ -11,6 +11,7 @@
 //! A disk may hang, so one thread of its own does the reading, and each change that must be synced gets another.
 
 mod members;
+mod overlap;
 mod record;
 
 use std::{
@@ -273,11 +274,17 @@ fn new_draft(folder: &Path) -> io::Result<(PathBuf, File)> {
     File::options().write(true).create_new(true).mode(0o600).open(&path).map(|file| (path, file))
 }
 
-/// Sorted, and without drafts.
+/// Without drafts.
+fn entries_in(folder: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    let mut entries =
+        if_there(fs::read_dir(folder))?.into_iter().flatten().collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    Ok(entries)
+}
+
+/// The same, sorted.
 fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = if_there(fs::read_dir(folder))?.into_iter().flatten().collect::<io::Result<Vec<_>>>()?;
-    let finished = entries.iter().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
-    let mut paths: Vec<_> = finished.map(fs::DirEntry::path).collect();
+    let mut paths = Vec::from_iter(entries_in(folder)?.iter().map(fs::DirEntry::path));
     paths.sort();
     Ok(paths)
 }

@@ -1,6 +1,6 @@
 //! One connection to one etcd member. After any failure it is dropped, and another is made.
 
-use std::{error::Error, time::Duration};
+use std::{error::Error, sync::Arc, time::Duration};
 
 use futures::{Stream, channel::mpsc::UnboundedSender};
 use prost::Message;
@@ -15,6 +15,7 @@ use tonic_prost::ProstCodec;
 use super::{
     dial::{HEAD_START, dial},
     keys,
+    liveness::Rivals,
     messages::{KeyValue, Range, Ranged},
 };
 use crate::error::root_cause;
@@ -41,6 +42,8 @@ pub struct Client {
     pub token: Option<Token>,
     /// How long each answer may take.
     pub patience: Duration,
+    /// If set, an answer is awaited beyond that, until a new connection to one of them does better.
+    pub rivals: Option<Arc<Rivals>>,
 }
 
 impl Client {
@@ -62,11 +65,11 @@ impl Client {
         };
         let ((channel, at), _) = futures::future::select_ok((0..endpoints.len()).map(attempt)).await?;
         let grpc = Grpc::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES);
-        Ok((Self { grpc, token: None, patience }, at))
+        Ok((Self { grpc, token: None, patience, rivals: None }, at))
     }
 
     pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { patience, ..self.clone() }
+        Self { patience, rivals: None, ..self.clone() }
     }
 
     /// The cheapest read. A member answers it only once it has caught up with its leader. Gives the revision.
@@ -113,7 +116,10 @@ impl Client {
     }
 
     pub async fn in_time<T>(&self, step: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
-        within(self.patience, step).await
+        match &self.rivals {
+            Some(rivals) => rivals.race(self.patience, step).await,
+            None => within(self.patience, step).await,
+        }
     }
 
     async fn ready(&self) -> Result<Grpc<Channel>, Status> {

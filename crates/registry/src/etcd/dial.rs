@@ -12,8 +12,10 @@ use crate::error::root_cause;
 
 /// A member or an address that has not accepted by now is raced against the next.
 pub const HEAD_START: Duration = Duration::from_millis(250);
-/// Long enough for a lost SYN to be sent again, and for TLS after it.
+/// Long enough for a lost SYN to be sent again.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// With TLS, which a busy member answers as late as anything else.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A resolver waits 5 s for each name server that is down.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -37,7 +39,8 @@ async fn race(endpoint: &Endpoint, addresses: Vec<SocketAddr>) -> Result<Channel
             let mut connector = HttpConnector::new_with_resolver(only_that);
             connector.enforce_http(false);
             connector.set_nodelay(true);
-            let connected = timeout(CONNECT_TIMEOUT, endpoint.connect_with_connector(connector)).await;
+            connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+            let connected = timeout(HANDSHAKE_TIMEOUT, endpoint.connect_with_connector(connector)).await;
             connected.map_err(|_| "connecting timed out")?.map_err(|error| root_cause(&error))
         })
     });

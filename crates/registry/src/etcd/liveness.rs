@@ -1,10 +1,15 @@
 //! Showing etcd that we are alive, and making sure that the member we talk to is.
 
-use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures::{StreamExt, channel::mpsc::unbounded, future::ready, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
-use tonic::{Status, Streaming};
+use futures::{
+    StreamExt,
+    channel::mpsc::{UnboundedReceiver, unbounded},
+    future::ready,
+    stream::FuturesUnordered,
+};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status, Streaming, transport::Endpoint};
 
 use super::{
     Etcd, PATIENCE,
@@ -17,6 +22,7 @@ use crate::publisher::Reporter;
 const MEMBER_SECONDS: i64 = 10;
 const RECENT_SECONDS: i64 = crate::driver::LATELY.as_secs() as i64;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
+const GRACE: Duration = Duration::from_millis(500);
 /// The long lease is renewed with one in this many renewals of the short.
 const LONG_EVERY: usize = 20;
 /// 2,400 agents then make 270 empty reads a second, beside 800 renewals.
@@ -42,29 +48,78 @@ impl Leases {
         outlast_backlog(|| self.renew_on_one_stream(client)).await
     }
 
-    /// Each renewal is answered, so this is also what notices a connection that has gone silent.
+    /// Renewals go out by the clock, however late their answers are. Those show a connection that has gone silent.
     async fn renew_on_one_stream(self, client: &Client) -> Result<Infallible, Status> {
         let (renewals, requests) = unbounded();
-        ask(&renewals, LeaseId { id: self.short });
-        let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
-        let (mut patience, mut answered) = (client.patience, 0);
-        loop {
-            let asked = Instant::now();
-            let answer = within(patience, answers.message()).await?;
-            // Patience that was earned while etcd was overloaded must not outlast that.
-            if asked.elapsed() < PATIENCE / 4 {
-                patience = PATIENCE;
+        // Not as part of the stream, which would outlive the session.
+        let send = async {
+            for round in 0usize.. {
+                let long = round.is_multiple_of(LONG_EVERY).then_some(self.long);
+                [self.short].into_iter().chain(long).for_each(|id| ask(&renewals, LeaseId { id }));
+                sleep(RENEW_EVERY).await;
             }
+        };
+        tokio::select! {
+            () = send => unreachable!("the rounds have no end"),
+            failure = Self::await_answers(client.clone(), requests) => failure,
+        }
+    }
+
+    async fn await_answers(
+        mut client: Client,
+        requests: UnboundedReceiver<LeaseId>,
+    ) -> Result<Infallible, Status> {
+        let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
+        client.patience = RENEW_EVERY + PATIENCE;
+        loop {
+            let answer = client.in_time(answers.message()).await?;
             if answer.ok_or_else(|| Status::unavailable("renewals ended"))?.ttl_seconds <= 0 {
                 return Err(Status::not_found("our lease ran out"));
             }
-            answered += 1;
-            if answered % (LONG_EVERY + 1) == 1 {
-                ask(&renewals, LeaseId { id: self.long });
-            } else {
-                sleep(RENEW_EVERY).await;
-                ask(&renewals, LeaseId { id: self.short });
+        }
+    }
+
+    /// Whether it says that one of them is no more.
+    pub fn are_lost(status: &Status) -> bool {
+        status.code() == Code::NotFound && status.message().contains("lease")
+    }
+}
+
+/// The members that a session could move to, its own among them.
+///
+/// To move costs etcd a registration. So a fleet stays with an etcd that is slow for everybody, and leaves a connection
+/// only when a new one is quicker.
+pub struct Rivals {
+    pub endpoints: Vec<Endpoint>,
+    pub reporter: Reporter,
+}
+
+impl Rivals {
+    pub async fn race<T>(
+        &self,
+        patience: Duration,
+        step: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let mut step = pin!(step);
+        if let Ok(outcome) = timeout(patience, &mut step).await {
+            return outcome;
+        }
+        if !self.reporter.set_stalled(true) {
+            tracing::warn!(cause = "it is late", "etcd is unavailable; keeping the peers last known");
+        }
+        let find_another = async {
+            while find_member(&self.endpoints, None).await.is_none() {
+                sleep(PATIENCE.mul_f64(fastrand::f64() / 2.0)).await;
             }
+            // etcd may have just caught up, for all.
+            sleep(GRACE).await;
+        };
+        tokio::select! {
+            outcome = step => {
+                self.reporter.set_stalled(false);
+                outcome
+            }
+            () = find_another => Err(Status::deadline_exceeded(format!("no answer in {patience:?}"))),
         }
     }
 }
@@ -105,26 +160,30 @@ impl Etcd {
         // A fleet that has connected together does not probe together.
         sleep(PROBE_EVERY.mul_f64(fastrand::f64())).await;
         loop {
+            let asked = Instant::now();
             let is_stalled = !is_answer(self.take_pulse(&client, reporter).await);
+            if !is_stalled {
+                self.patience.handle_wait(asked.elapsed());
+            }
             if reporter.set_stalled(is_stalled) != is_stalled && is_stalled {
                 tracing::warn!("our etcd member answers no reads; keeping the peers and rollouts last known");
             }
-            if is_stalled && let Some(other) = self.find_member_besides(at).await {
+            if is_stalled && let Some(other) = find_member(&self.endpoints().await, Some(at)).await {
                 return other;
             }
             sleep(PROBE_EVERY).await;
         }
     }
+}
 
-    async fn find_member_besides(&self, at: usize) -> Option<usize> {
-        let endpoints = self.endpoints().await;
-        let tries =
-            endpoints.chunks(1).enumerate().filter(|&(other, _)| other != at).map(async |(other, one)| {
-                let (client, _) = Client::connect(one, 0, PATIENCE).await.ok()?;
-                is_answer(client.probe().await).then_some(other)
-            });
-        FuturesUnordered::from_iter(tries).filter_map(ready).next().await
-    }
+/// The first that answers promptly on a new connection.
+async fn find_member(endpoints: &[Endpoint], besides: Option<usize>) -> Option<usize> {
+    let tries =
+        endpoints.chunks(1).enumerate().filter(|&(at, _)| Some(at) != besides).map(async |(at, one)| {
+            let (client, _) = within(PATIENCE, Client::connect(one, 0, PATIENCE)).await.ok()?;
+            is_answer(client.probe().await).then_some(at)
+        });
+    FuturesUnordered::from_iter(tries).filter_map(ready).next().await
 }
 
 /// A refusal is an answer too, so a token that has expired costs no login.

@@ -14,7 +14,10 @@ mod session;
 use std::{
     convert::Infallible,
     path::PathBuf,
-    sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -28,11 +31,11 @@ use tonic::{
 pub use self::login::EtcdLogin;
 use self::{
     client::{Client, describe},
-    liveness::Leases,
+    liveness::{Leases, Rivals},
     login::Login,
     session::Session,
 };
-use crate::{Peer, RegistryError, error::root_cause, publisher::Reporter};
+use crate::{Peer, RegistryError, error::root_cause, patience::Patience, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -69,6 +72,8 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
+    /// For people's requests, by how long the session's reads take.
+    patience: Patience,
 }
 
 impl Etcd {
@@ -88,6 +93,7 @@ impl Etcd {
             leases: Mutex::default(),
             created: AtomicI64::default(),
             revision: AtomicI64::default(),
+            patience: Patience::new(PATIENCE, PATIENCE, MAX_PATIENCE),
         })
     }
 
@@ -146,6 +152,8 @@ impl Etcd {
         let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
         let mut admitted = self.admit(&mut client).await;
+        client.rivals =
+            Some(Arc::new(Rivals { endpoints: self.endpoints().await, reporter: reporter.clone() }));
         if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
             admitted = self.take_pulse(&client, reporter).await;
         }

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::{
-    Etcd, PATIENCE,
+    Etcd,
     client::{Client, describe, is_silence},
     mirror::List,
 };
@@ -41,7 +41,7 @@ impl Etcd {
         let (mut tries_left, mut elections_left) = (self.endpoints.len(), MOST_ELECTIONS);
         let mut may_log_in_again = self.login.is_some();
         loop {
-            let (mut client, at) = self.connect(PATIENCE).await.map_err(failed)?;
+            let (mut client, at) = self.connect(self.patience.get()).await.map_err(failed)?;
             let ask = async {
                 self.admit(&mut client).await?;
                 request(client).await

@@ -6,7 +6,7 @@ use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 use chainload_chain::council::{self, Move};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tonic::{Code, Status, Streaming};
+use tonic::{Status, Streaming};
 
 use super::{
     Etcd,
@@ -51,32 +51,38 @@ impl<'a> Session<'a> {
         me: &'a Peer,
         reporter: &Reporter,
     ) -> Result<Infallible, Status> {
-        let leases = &etcd.leases;
-        let mut earlier = *leases.lock();
-        let (mut session, mut revision, held) = loop {
+        loop {
+            let earlier = *etcd.leases.lock();
             let held = match earlier {
                 Some(held) => held,
                 None => Leases::grant(client).await?,
             };
-            *leases.lock() = Some(held);
+            *etcd.leases.lock() = Some(held);
+            reporter.answered();
             let mut session = Self::new(client, me, held, etcd);
-            match session.register(reporter).await {
-                Err(status) if status.code() == Code::NotFound && earlier.take().is_some() => {
-                    reporter.forgotten();
+            let following = async {
+                let mut revision = session.register(reporter).await?;
+                tracing::info!(rank = session.rank(), "registered in etcd");
+                loop {
+                    session.follow(revision, reporter).await?;
+                    revision = session.register(reporter).await?;
                 }
-                outcome => break (session, outcome?, held),
+            };
+            // To register may take longer than a lease lasts.
+            let Err::<Infallible, _>(failure) = tokio::select! {
+                failure = held.renew(client) => failure,
+                failure = following => failure,
+            };
+            if !Leases::are_lost(&failure) {
+                return Err(failure);
             }
-        };
-        tracing::info!(rank = session.rank(), "registered in etcd");
-        let following = async {
-            loop {
-                session.follow(revision, reporter).await?;
-                revision = session.register(reporter).await?;
+            *etcd.leases.lock() = None;
+            if etcd.created.load(Relaxed) != 0 {
+                reporter.forgotten();
             }
-        };
-        tokio::select! {
-            failure = held.renew(client) => failure,
-            failure = following => failure,
+            if earlier.is_none() || reporter.is_current() {
+                return Err(failure);
+            }
         }
     }
 
@@ -355,7 +361,7 @@ impl<'a> Session<'a> {
         // The publisher drops the second mention of each councillor.
         let councils = self.me.scopes().flat_map(|scope| self.council(scope)).map(|(peer, _)| peer);
         let seats = councils.chain(peers(keys::seat)).collect();
-        let view = View { members: peers(keys::member).collect(), seats };
+        let view = View::new(peers(keys::member).collect(), seats);
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
         reporter.listed(view, Term { lease: self.lease, entry });
         reporter.stored(

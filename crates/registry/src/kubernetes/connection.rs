@@ -1,11 +1,12 @@
 //! Requests to the API server, as its own clients make them.
 //!
-//! A request that ends with no answer, or with 401, takes the pooled connections with it, since they may all be dead.
-//! The next reads the credentials afresh.
+//! A request that ends with 401, or with no answer while no other has had one, takes the pooled connections with it,
+//! since they may all be dead. The next reads the credentials afresh.
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use http::{Request, Response, StatusCode, header::RETRY_AFTER};
+use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
@@ -17,56 +18,87 @@ use kube::{
     config::Kubeconfig,
 };
 use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use tower::{BoxError, ServiceBuilder, ServiceExt, util::BoxCloneService};
+
+use crate::patience::Patience;
 
 /// For all of a name's addresses together. One of three still has time to send a lost SYN again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// For one try. A heartbeat that is lost leaves time for another.
+const LEAST_PATIENCE: Duration = Duration::from_secs(8);
+/// A busy server keeps a request in its queue for up to 15 s.
+const MOST_PATIENCE: Duration = Duration::from_secs(24);
+/// The rest after a 429 doubles, up to this. A longer one would cost a member its heartbeat.
+const MOST_REST: Duration = Duration::from_secs(4);
 
 type Pool = BoxCloneService<Request<Body>, Response<Incoming>, BoxError>;
 
-struct Connection {
+pub struct Connection {
     /// As at the start, since it tells one fleet from another. Only the files that it names are read again.
     kubeconfig: Option<Kubeconfig>,
     pool: Mutex<Option<Pool>>,
+    pub patience: Patience,
+    /// When the server last did what was asked, or said that it was busy.
+    pub answered: watch::Sender<Option<Instant>>,
 }
 
-/// Discards the pool, unless it is forgotten.
-struct Doubt<'a>(&'a Connection);
+/// Discards the pool, unless the server has answered since then.
+struct Doubt<'a>(&'a Connection, Instant);
 
 /// Also returns the server and the namespace, as text.
-pub fn connect(kubeconfig: Option<PathBuf>) -> Result<(Client, String), BoxError> {
+pub fn connect(kubeconfig: Option<PathBuf>) -> Result<(Client, Arc<Connection>, String), BoxError> {
     let kubeconfig = kubeconfig.map(Kubeconfig::read_from).transpose()?;
     let config = read_config(kubeconfig.clone())?;
     let (pool, Config { cluster_url: server, default_namespace, .. }) = (Some(pool(&config)?).into(), config);
     let address = format!("{server} {default_namespace}");
-    let connection = Arc::new(Connection { kubeconfig, pool });
-    let service = tower::service_fn(move |request| connection.clone().send(request));
-    Ok((Client::new(service, default_namespace), address))
+    let patience = Patience::new(LEAST_PATIENCE, LEAST_PATIENCE * 2, MOST_PATIENCE);
+    let connection = Arc::new(Connection { kubeconfig, pool, patience, answered: Default::default() });
+    let sender = connection.clone();
+    let service = tower::service_fn(move |request| sender.clone().send(request));
+    Ok((Client::new(service, default_namespace), connection, address))
 }
 
 impl Connection {
     /// Only 429 and 401 say that nothing was done. Any other write that is repeated may conflict with itself, and so
-    /// seem not to have happened. The caller limits the time.
+    /// seem not to have happened. The caller limits the time in all.
     async fn send(self: Arc<Self>, request: Request<Body>) -> Result<Response<Incoming>, BoxError> {
         let (head, body) = request.into_parts();
-        let (body, mut was_refused) = (body.collect_bytes().await?, false);
+        let (body, mut was_refused, mut rest) = (body.collect_bytes().await?, false, Duration::ZERO);
         loop {
-            let (pool, doubt) = (self.pool().await?, Doubt(&self));
-            let answer = pool.oneshot(Request::from_parts(head.clone(), body.clone().into())).await?;
-            if answer.status() != StatusCode::UNAUTHORIZED {
-                std::mem::forget(doubt);
-            } else if !std::mem::replace(&mut was_refused, true) {
-                continue;
+            let answer = self.try_once(Request::from_parts(head.clone(), body.clone().into())).await?;
+            if answer.status() == StatusCode::UNAUTHORIZED {
+                self.pool.lock().take();
+                if !std::mem::replace(&mut was_refused, true) {
+                    continue;
+                }
             }
             if answer.status() != StatusCode::TOO_MANY_REQUESTS {
                 return Ok(answer);
             }
             let seconds =
                 answer.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse::<u16>().ok());
-            drop(answer);
-            let pause = f64::from(seconds.unwrap_or(1)) + fastrand::f64() / 4.0;
-            tokio::time::sleep(Duration::from_secs_f64(pause)).await;
+            // A connection is used again only once its answer has been read.
+            _ = timeout(CONNECT_TIMEOUT, Limited::new(answer.into_body(), 1 << 16).collect()).await;
+            self.patience.handle_wait(MOST_PATIENCE);
+            rest = (rest * 2).min(MOST_REST).max(Duration::from_secs(seconds.unwrap_or(1).max(1).into()));
+            sleep(rest.mul_f64(1.0 + fastrand::f64() / 2.0)).await;
         }
+    }
+
+    async fn try_once(self: &Arc<Self>, request: Request<Body>) -> Result<Response<Incoming>, BoxError> {
+        let doubt = Doubt(self, Instant::now());
+        let answer = timeout(self.patience.get(), async { self.pool().await?.oneshot(request).await }).await;
+        self.patience.handle_wait(doubt.1.elapsed());
+        let answer = answer.map_err(|_| "it does not answer")??;
+        if answer.status().is_success() || answer.status() == StatusCode::TOO_MANY_REQUESTS {
+            self.answered.send_replace(Some(Instant::now()));
+        }
+        std::mem::forget(doubt);
+        Ok(answer)
     }
 
     async fn pool(self: &Arc<Self>) -> Result<Pool, BoxError> {
@@ -82,7 +114,9 @@ impl Connection {
 
 impl Drop for Doubt<'_> {
     fn drop(&mut self) {
-        self.0.pool.lock().take();
+        if *self.0.answered.borrow() < Some(self.1) {
+            self.0.pool.lock().take();
+        }
     }
 }
 

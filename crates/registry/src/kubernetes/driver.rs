@@ -1,6 +1,9 @@
 //! The Kubernetes API as a [`Driver`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
@@ -11,13 +14,19 @@ use k8s_openapi::{
 };
 use kube::api::{DeleteParams, Patch, PatchParams, PostParams};
 use serde_json::json;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
-use super::{EVERYONE, Kubernetes, RECORD, Result, ask, entry, hash, session, stored_in};
+use super::{EVERYONE, Kubernetes, RECORD, Result, ask, entry, hash, heartbeat, session, stored_in};
 use crate::{
     Peer, Roster,
     driver::{Driver, Stored},
     publisher::Reporter,
 };
+
+const MOST_REST: Duration = Duration::from_secs(2);
 
 #[async_trait]
 impl Driver for Kubernetes {
@@ -26,7 +35,17 @@ impl Driver for Kubernetes {
     }
 
     async fn take_part(&self, me: &Peer, reporter: &Reporter) {
-        session::run(self, me, reporter).await
+        let (pulse, mut answers) = (&watch::Sender::default(), self.connection.answered.subscribe());
+        let pass_on = async {
+            while answers.changed().await.is_ok() {
+                reporter.answered();
+            }
+        };
+        tokio::join!(
+            heartbeat::run(self, me, reporter, pulse),
+            session::run(self, me, reporter, pulse),
+            pass_on
+        );
     }
 
     async fn leave(&self) {
@@ -49,7 +68,7 @@ impl Driver for Kubernetes {
     }
 
     async fn swap(&self, revision: &str, text: String) -> Result<bool> {
-        self.put(&self.map(&self.name(RECORD), EVERYONE, revision, text)).await
+        self.put(&self.map(&self.name(RECORD), EVERYONE, revision, text)).await.map(|it| it.is_some())
     }
 
     async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>> {
@@ -60,15 +79,18 @@ impl Driver for Kubernetes {
     }
 
     async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<()> {
-        let shard = self.shard(name);
+        let (shard, began) = (self.shard(name), Instant::now());
         loop {
             let empty = ConfigMap { metadata: self.metadata(&shard, None), ..Default::default() };
             let mut map = ask(self.maps.get_opt(&shard)).await?.unwrap_or(empty);
             let before = map.data.get_or_insert_default().insert(name.into(), time.to_string());
-            if before.is_some_and(|it| it.parse().is_ok_and(|it: f64| it >= enough)) || self.put(&map).await?
+            if before.is_some_and(|it| it.parse().is_ok_and(|it: f64| it >= enough))
+                || self.put(&map).await?.is_some()
             {
                 return Ok(());
             }
+            // A whole fleet may be after the same object.
+            sleep(began.elapsed().min(MOST_REST).mul_f64(2.0 * fastrand::f64())).await;
         }
     }
 
@@ -82,7 +104,7 @@ impl Driver for Kubernetes {
     async fn forget_time_of_use(&self, name: &str) -> Result<()> {
         while let Some(mut map) = ask(self.maps.get_opt(&self.shard(name))).await?
             && map.data.get_or_insert_default().remove(name).is_some()
-            && !self.put(&map).await?
+            && self.put(&map).await?.is_none()
         {}
         Ok(())
     }

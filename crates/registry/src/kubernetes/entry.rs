@@ -40,10 +40,7 @@ pub fn view<'a>(entries: impl Iterator<Item = &'a Entry>, domain: &str) -> View 
     let members = entries.iter().filter(|it| it.peer.domain == domain);
     // A backup of single objects may bring a domain's former seat back.
     let seats = entries.iter().filter(|it| !it.is_junior && seated.insert(&it.peer.domain));
-    View {
-        members: members.map(|it| it.peer.clone()).collect(),
-        seats: seats.map(|it| it.peer.clone()).collect(),
-    }
+    View::new(members.map(|it| it.peer.clone()).collect(), seats.map(|it| it.peer.clone()).collect())
 }
 
 /// Its date only makes it differ from the last: nobody reads it.

@@ -11,10 +11,11 @@
 mod connection;
 mod driver;
 mod entry;
+mod heartbeat;
 mod session;
 mod sweep;
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use chainload_model::Digest;
 use k8s_openapi::api::{coordination::v1::Lease, core::v1::ConfigMap};
@@ -24,10 +25,11 @@ use kube::{
 };
 use tokio::time::timeout;
 
+use self::connection::Connection;
 use crate::{Peer, RegistryError, driver::Stored, error::root_cause};
 
-/// For one request. A heartbeat that is lost leaves time for another.
-const PATIENCE: Duration = Duration::from_secs(8);
+/// For one request, with its answer's body, however often it is told to try again.
+const LONGEST: Duration = Duration::from_secs(45);
 const FLEET: &str = "chainload/fleet";
 /// Who watches an object: `EVERYONE`, or one domain.
 const AUDIENCE: &str = "chainload/audience";
@@ -51,6 +53,7 @@ pub struct Kubernetes {
     own: String,
     maps: Api<ConfigMap>,
     leases: Api<Lease>,
+    connection: Arc<Connection>,
 }
 
 impl Kubernetes {
@@ -63,12 +66,12 @@ impl Kubernetes {
             let rule = "1 to 63 small letters and digits, with dashes or dots between them";
             return Err(RegistryError::Invalid(format!("a fleet's name must be {rule}, not {fleet:?}")));
         }
-        let (client, place) = connection::connect(kubeconfig)
+        let (client, connection, place) = connection::connect(kubeconfig)
             .map_err(|it| RegistryError::Invalid(format!("cannot use the Kubernetes API: {it}")))?;
         let address = format!("{place}/{fleet}");
         let (maps, leases) = (Api::default_namespaced(client.clone()), Api::default_namespaced(client));
         let own = format!("{fleet}-agent-{}", hash(&format!("{}\n{}\n{}", me.domain, me.node, me.addr)));
-        Ok(Self { fleet, address, own, maps, leases })
+        Ok(Self { fleet, address, own, maps, leases, connection })
     }
 
     fn name(&self, part: &str) -> String {
@@ -88,8 +91,8 @@ impl Kubernetes {
         ConfigMap { metadata, data: Some([("text".into(), text)].into()), ..Default::default() }
     }
 
-    /// Creates it if it names no revision. `false` means that it was refused, and is worth planning again.
-    async fn put(&self, map: &ConfigMap) -> Result<bool> {
+    /// Creates it if it names no revision. `None` means that it was refused, and is worth planning again.
+    async fn put(&self, map: &ConfigMap) -> Result<Option<ConfigMap>> {
         let (params, ObjectMeta { name, resource_version, .. }) = (PostParams::default(), &map.metadata);
         ask(async {
             let outcome = match resource_version.as_ref().and(name.as_ref()) {
@@ -97,9 +100,9 @@ impl Kubernetes {
                 None => self.maps.create(&params, map).await,
             };
             match outcome {
-                Err(kube::Error::Api(it)) if it.code == 409 => Ok(false),
-                Err(kube::Error::Api(it)) if it.code == 404 && resource_version.is_some() => Ok(false),
-                outcome => outcome.map(|_| true),
+                Err(kube::Error::Api(it)) if it.code == 409 => Ok(None),
+                Err(kube::Error::Api(it)) if it.code == 404 && resource_version.is_some() => Ok(None),
+                outcome => outcome.map(Some),
             }
         })
         .await
@@ -116,7 +119,7 @@ impl Kubernetes {
 }
 
 async fn ask<T>(request: impl Future<Output = kube::Result<T>>) -> Result<T> {
-    timeout(PATIENCE, request).await.map_err(|_| unavailable("it does not answer"))?.map_err(describe)
+    timeout(LONGEST, request).await.map_err(|_| unavailable("it is too busy to answer"))?.map_err(describe)
 }
 
 fn describe(error: kube::Error) -> RegistryError {

@@ -12,72 +12,111 @@ use kube::{
 };
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
-    EVERYONE, Kubernetes, PATIENCE, Result, ask,
+    EVERYONE, Kubernetes, Result, ask,
     entry::{self, Entry},
+    heartbeat::SLACK,
     stored_in, unavailable,
 };
 use crate::driver::LATELY;
 
 pub const PULSE: &str = "pulse";
-/// How late a heartbeat may be.
-pub const SLACK: Duration = Duration::from_secs(10);
 const EVERY: Duration = Duration::from_secs(3);
-/// Others wait for a pulse from once to twice this long, so that the first of them spares the rest.
+/// Others wait for a pulse from once to twice this long, and longer while the server is slow.
 const SILENCE: Duration = Duration::from_secs(6);
-/// Of each kind, so that the next pulse is not late.
+/// Of each kind. Each takes a connection.
 const MOST_IN_A_SWEEP: usize = 64;
 
+/// Each agent's last heartbeat, and when we first saw that.
+type Seen = HashMap<String, (Option<String>, Instant)>;
+
+/// It is sent again whenever the watch shows a change, which is a sign of life too.
 #[derive(Clone, Default)]
 pub struct Pulse {
     revision: String,
-    members: u64,
+    /// By the sweeper's count, or by ours if that is higher.
+    pub members: u64,
 }
 
 impl Pulse {
-    pub fn of(map: &ConfigMap) -> Self {
-        let stored = stored_in(map);
-        let members = stored.text.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
-        Self { revision: stored.revision, members }
-    }
-
-    /// Up to 210 agents send 14 heartbeats a second between them. More send fewer each than a kubelet does.
-    pub fn period(&self) -> Duration {
-        Duration::from_secs(self.members.div_ceil(14).clamp(3, 15))
+    pub fn hear(&mut self, map: Option<&ConfigMap>) {
+        let stored = map.map(stored_in).unwrap_or_default();
+        self.members = stored.text.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        self.revision = stored.revision;
     }
 }
 
 /// What it has seen ends with the session, so that time in which the server was down counts against nobody.
 pub async fn run(api: &Kubernetes, mut pulses: watch::Receiver<Pulse>) -> Result<Infallible> {
-    let (mut seen, mut counted) = (HashMap::new(), None);
-    _ = pulses.changed().await;
+    let mut seen = Seen::new();
     loop {
-        let Pulse { revision, members } = pulses.borrow_and_update().clone();
-        let wait = match counted {
-            Some(_) => EVERY,
-            None if revision.is_empty() => EVERY.mul_f64(fastrand::f64()),
-            None => SILENCE.mul_f64(1.0 + fastrand::f64()),
+        let pulse = pulses.borrow().clone();
+        let silence = SILENCE + api.connection.patience.extra() / 2;
+        let wait = match pulse.revision.is_empty() {
+            true => EVERY.mul_f64(turn(1000)),
+            false => silence.mul_f64(1.0 + turn(pulse.members)),
         };
-        let count = counted.take().unwrap_or(members);
-        if timeout(wait, pulses.changed()).await.is_ok() {
+        if timeout(wait, pulses.wait_for(|it| it.revision != pulse.revision)).await.is_ok() {
             continue;
         }
-        // The server ignores a write that changes nothing.
-        let text = format!("{count} members after revision {revision}");
-        let is_ours = api.put(&api.map(&api.name(PULSE), EVERYONE, &revision, text)).await?;
-        // Ours or another's is on its way.
-        _ = timeout(PATIENCE, pulses.changed()).await.map_err(|_| unavailable("its watch is silent"))?;
-        if is_ours {
-            counted = Some(sweep(api, &mut seen).await?);
+        let Some(revision) = write(api, &mut pulses, &pulse).await? else { continue };
+        let counts = watch::Sender::new(pulse.members);
+        tokio::select! {
+            outcome = hold_office(api, &mut pulses, revision, &counts) => outcome?,
+            Err(error) = keep_sweeping(api, &mut seen, &counts) => return Err(error),
         }
     }
 }
 
-/// Takes each agent's last heartbeat, and when we first saw that. Returns how many members there are.
-async fn sweep(api: &Kubernetes, seen: &mut HashMap<String, (Option<String>, Instant)>) -> Result<u64> {
+/// From 0 to 1, such that few of so many rivals come early. The first then spares the rest, even if it is heard late.
+fn turn(rivals: u64) -> f64 {
+    let rivals = rivals.max(2) as f64;
+    (1.0 + fastrand::f64() * (rivals - 1.0)).log(rivals)
+}
+
+/// Returns once another has written the pulse. It does not wait for sweeps, which take longer in a larger fleet.
+async fn hold_office(
+    api: &Kubernetes,
+    pulses: &mut watch::Receiver<Pulse>,
+    mut revision: String,
+    counts: &watch::Sender<u64>,
+) -> Result<()> {
+    let mut due = Instant::now() + EVERY.saturating_sub(api.connection.patience.extra());
+    loop {
+        sleep_until(due).await;
+        due = Instant::now() + EVERY;
+        let pulse = Pulse { revision, members: *counts.borrow() };
+        let Some(next) = write(api, pulses, &pulse).await? else { return Ok(()) };
+        revision = next;
+    }
+}
+
+/// Replaces this pulse. Returns the new revision, unless another was quicker.
+async fn write(api: &Kubernetes, pulses: &mut watch::Receiver<Pulse>, old: &Pulse) -> Result<Option<String>> {
+    // The server ignores a write that changes nothing.
+    let text = format!("{} members after revision {}", old.members, old.revision);
+    let before = pulses.borrow().revision.clone();
+    let ours = api.put(&api.map(&api.name(PULSE), EVERYONE, &old.revision, text)).await?;
+    // Ours or another's is on its way.
+    while pulses.borrow_and_update().revision == before {
+        let news = timeout(api.connection.patience.get(), pulses.changed()).await;
+        _ = news.map_err(|_| unavailable("its watch is silent"))?;
+    }
+    Ok(ours.and_then(|it| it.resource_version()))
+}
+
+async fn keep_sweeping(api: &Kubernetes, seen: &mut Seen, counts: &watch::Sender<u64>) -> Result<Infallible> {
+    loop {
+        counts.send_replace(sweep(api, seen).await?);
+        sleep(EVERY).await;
+    }
+}
+
+/// Returns how many members there are.
+async fn sweep(api: &Kubernetes, seen: &mut Seen) -> Result<u64> {
     let began = Instant::now();
     let (mut maps, leases) = api.list_fleet().await?;
     maps.retain(|it| Entry::of(it).is_some());
@@ -89,7 +128,9 @@ async fn sweep(api: &Kubernetes, seen: &mut HashMap<String, (Option<String>, Ins
         seen.insert(name, (beat, since));
     }
     let is_older = |name: &str, life| began.saturating_duration_since(seen[name].1) > life;
-    let life = |name: &str| beats.get(name).and_then(|it| entry::life_of(it)).unwrap_or(SLACK);
+    // What keeps us waiting delays heartbeats too.
+    let delay = api.connection.patience.extra();
+    let life = |name: &str| beats.get(name).and_then(|it| entry::life_of(it)).unwrap_or(SLACK) + delay;
     delete(&api.maps, maps.iter().filter(|it| is_older(&it.name_any(), life(&it.name_any())))).await?;
     delete(&api.leases, leases.iter().filter(|it| is_older(&it.name_any(), LATELY))).await?;
     Ok(maps.len() as u64)

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, timeout},
 };
@@ -57,6 +57,15 @@ fn serve(
     listener: TcpListener,
     answer: impl Fn(usize, &str) -> Option<&'static str> + Send + Sync + 'static,
 ) {
+    serve_bodies(listener, move |number, head| {
+        head.contains("-uses-").then(|| answer(number, head))?.map(|status| (status, "{}".into()))
+    })
+}
+
+fn serve_bodies(
+    listener: TcpListener,
+    answer: impl Fn(usize, &str) -> Option<(&'static str, String)> + Send + Sync + 'static,
+) {
     let answer = Arc::new(answer);
     tokio::spawn(async move {
         for number in 0.. {
@@ -67,8 +76,12 @@ fn serve(
                     let Some(head) = head.ends_with("\r\n\r\n").then(|| std::mem::take(&mut head)) else {
                         continue;
                     };
-                    if let Some(status) = head.contains("-uses-").then(|| answer(number, &head)).flatten() {
-                        let reply = format!("HTTP/1.1 {status}\r\nContent-Length: 2\r\n\r\n{{}}");
+                    let length =
+                        head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+                    _ = stream.read_exact(&mut vec![0; length.unwrap_or(0)]).await;
+                    if let Some((status, body)) = answer(number, &head) {
+                        let reply =
+                            format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
                         _ = stream.write_all(reply.as_bytes()).await;
                     }
                 }
@@ -128,6 +141,61 @@ async fn once_a_connection_is_silent_no_older_one_is_tried() {
     dead.store(opened.load(Relaxed), Relaxed);
     assert!(timeout(Duration::from_millis(100), client.is_answered(1)).await.is_err());
     assert!(client.is_answered(1).await);
+}
+
+#[tokio::test]
+async fn one_request_with_no_answer_costs_no_connection_that_others_are_answered_on() {
+    let (opened, must_hang) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (seen, hangs) = (opened.clone(), must_hang.clone());
+    let client = client_of(move |number, _| {
+        seen.fetch_max(number + 1, Relaxed);
+        (hangs.swap(0, Relaxed) == 0).then_some(OK)
+    });
+    let client = client.await;
+    assert!(client.is_answered(100).await && opened.load(Relaxed) > 4);
+    let before = opened.load(Relaxed);
+    must_hang.store(1, Relaxed);
+    tokio::select! {
+        _ = client.is_answered(1) => panic!("it was answered"),
+        () = async {
+            until("the request", || must_hang.load(Relaxed) == 0).await;
+            assert!(client.is_answered(1).await);
+        } => {}
+    }
+    assert!(client.is_answered(1).await);
+    assert_eq!(opened.load(Relaxed), before);
+}
+
+#[tokio::test]
+async fn neither_a_failed_heartbeat_nor_a_refused_or_ended_watch_costs_a_view_or_a_second_list() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (client, counts) =
+        (Client::of(&listener.local_addr().unwrap().to_string()), Arc::new(Mutex::new([0; 2])));
+    let (own, seen) = (Mutex::new(json!({})), counts.clone());
+    serve_bodies(listener, move |_, head| {
+        let (mut words, [lists, watches]) = (head.split([' ', '?']), &mut *seen.lock());
+        let (verb, name) = (words.next()?, words.next()?.rsplit('/').next()?);
+        Some(match (verb, name) {
+            ("GET", "configmaps") if head.contains("watch=true") => {
+                *watches += 1;
+                (if *watches == 1 { "429 Too Many Requests" } else { OK }, String::new())
+            }
+            ("GET", "configmaps") => {
+                *lists += 1;
+                (OK, json!({"metadata": {"resourceVersion": "7"}, "items": [*own.lock()]}).to_string())
+            }
+            ("GET", name) if name.contains("-agent-") => {
+                let metadata = json!({"name": name, "resourceVersion": "5", "labels": {"chainload/audience": "everyone"}});
+                *own.lock() = json!({"metadata": metadata, "data": {"text": json!(peer("a1")).to_string()}});
+                (OK, own.lock().to_string())
+            }
+            ("PATCH", _) => ("500 Internal Server Error", "{}".into()),
+            _ => return None,
+        })
+    });
+    assert_eq!(first_view(&client.registry).await, view(&["a1"], &["a1"]));
+    until("three watches", || counts.lock()[1] >= 3).await;
+    assert_eq!(counts.lock()[0], 1);
 }
 
 #[tokio::test]

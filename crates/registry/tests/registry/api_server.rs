@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
@@ -83,6 +84,17 @@ impl ApiServer {
     pub fn fleet(&self, fleet: &str) -> Backend {
         let kubeconfig = Some(self.dir.path().join("kubeconfig"));
         Backend::Kubernetes(KubernetesConfig { fleet: fleet.into(), kubeconfig })
+    }
+
+    pub fn addr(&self) -> SocketAddr {
+        (self.etcd.ip, 16443).into()
+    }
+
+    pub fn fleet_behind(&self, proxy: SocketAddr) -> Backend {
+        let [direct, path] = ["kubeconfig", "proxied"].map(|it| self.dir.path().join(it));
+        let text = fs::read_to_string(direct).unwrap();
+        fs::write(&path, text.replace(&self.addr().to_string(), &proxy.to_string())).unwrap();
+        Backend::Kubernetes(KubernetesConfig { fleet: "fleet".into(), kubeconfig: Some(path) })
     }
 
     pub async fn client(&self) -> Client {

@@ -181,7 +181,7 @@ async fn agents_that_start_together_agree(service: impl Service) {
         let views: Vec<_> =
             agents.iter().map(|agent| agent.view().borrow().clone().unwrap_or_default()).collect();
         let agrees = |domain: &[View]| {
-            let View { members, seats } = &domain[0];
+            let View { members, seats, .. } = &domain[0];
             let complete = members.len() == 8 && seats.len() == 6 && seats.contains(&members[0]);
             complete && *seats == views[0].seats && domain.iter().all(|view| *view == domain[0])
         };

@@ -164,3 +164,50 @@ async fn an_agent_that_restarts_while_its_directory_is_down_knows_its_peers() {
     fs::rename(&shared, aside).and_then(|()| fs::write(&shared, "")).unwrap();
     assert_eq!(first_view(&start(backend, "a2", Some(state.path()))).await, view(&["a1", "a2"], &["a1"]));
 }
+
+#[tokio::test]
+async fn a_poll_opens_few_of_a_large_domains_entries_and_the_dead_still_leave() {
+    use rustix::fs::inotify;
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path().join("members/a");
+    fs::create_dir_all(&folder).unwrap();
+    let entry = |number: usize| {
+        let path = folder.join(format!("{number:010}"));
+        let card = Peer { domain: "a".into(), ..peer(&format!("n{number}")) };
+        fs::write(&path, json!(card).to_string()).unwrap();
+        let file = fs::File::open(path).unwrap();
+        file.lock().map(|()| file).unwrap()
+    };
+    let mut living = Vec::from_iter((1..=200).map(entry));
+    let a1 = join(&Backend::Directory(dir.path().into()), "a1").await;
+    let count = || a1.view().borrow().as_ref().map(|it| it.members.len());
+    until("the whole domain", || count() == Some(201)).await;
+
+    let openings = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&openings, folder.join("0000000100"), inotify::WatchFlags::OPEN).unwrap();
+    a1.refresher().refresh().await;
+    living.truncate(199);
+    until("its neighbour's death", || count() == Some(200)).await;
+    assert_eq!(rustix::io::read(&openings, &mut [0; 256]), Err(rustix::io::Errno::AGAIN));
+
+    // Unlocked, since a child of another test may have inherited the descriptors.
+    living[50..].iter().chain(&living[..20]).for_each(|it| it.unlock().unwrap());
+    until("the rest", || count() == Some(31)).await;
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 31);
+}
+
+#[tokio::test]
+async fn an_agent_that_was_down_while_the_registry_was_emptied_still_names_those_whom_it_knew() {
+    let [home, state] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let backend = &Backend::Directory(home.path().join("fleet"));
+    let (a1, a2) = (join(backend, "a1").await, start(backend, "a2", Some(state.path())));
+    put(&a2, "m", &json!(1)).await;
+    let memory = || fs::read_to_string(state.path().join("peers")).unwrap_or_default();
+    until("remembering", || memory().contains(r#""a1""#)).await;
+    for agent in [a2, a1] {
+        agent.leave().await;
+    }
+    fs::rename(home.path().join("fleet"), home.path().join("aside")).unwrap();
+    let a2 = start(backend, "a2", Some(state.path()));
+    until("noticing", || a2.missing_since_a_loss() == [peer("a1")]).await;
+}

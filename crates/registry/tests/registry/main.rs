@@ -4,6 +4,7 @@ mod conformance;
 mod council;
 mod directory;
 mod kubernetes;
+mod late;
 mod outages;
 mod security;
 mod server;
@@ -28,7 +29,7 @@ fn peer(node: &str) -> Peer {
 
 fn view(members: &[&str], seats: &[&str]) -> View {
     let peers = |nodes: &[&str]| nodes.iter().map(|node| peer(node)).collect();
-    View { members: peers(members), seats: peers(seats) }
+    View::new(peers(members), peers(seats))
 }
 
 fn config(backend: &Backend, node: &str) -> RegistryConfig {

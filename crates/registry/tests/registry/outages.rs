@@ -29,7 +29,7 @@ async fn peers_are_kept_while_etcd_is_down_even_across_a_restart() {
     let text = chainload_registry::memory::encode(&known);
     std::fs::write(rotten.path().join("peers"), text.replace("b1", "b7")).unwrap();
     let a3 = start(&backend, "a3", Some(rotten.path()));
-    assert_eq!(first_view(&a3).await, view(&["a3"], &["a3"]));
+    assert_eq!(first_view(&a3).await, View { is_guess: true, ..view(&["a3"], &["a3"]) });
     assert_eq!(first_view(&a1).await, known);
 
     etcd.spawn("http", &[]);

@@ -1,0 +1,56 @@
+# Late, slow and throttling registries
+
+A registry that is down was provided for. One that answers slowly was not: each of the three drivers met slowness by giving it more work, and agents that gave up on it then read the same chunks.
+All figures are from one shared machine whose 22 cores had a load of 100 and more, or from the simulator. So we compare processor time and requests, which do not depend on that.
+
+## Agents that go alone
+
+A blank agent must load after 30 s with no registry (promise 141), and cannot know whether it is one of one or of thousands.
+The simulator played 400 of them in 25 racks, with 490 chunks, a link that needs 51.2 s and storage that needs 16. Its storage answers in the order asked. Each row adds to the one before, on one seed.
+
+| etcd returns at | 33 s | 41 s | 50 s |
+| --- | --: | --: | --: |
+| as it was, on real machines | | 2.65 copies, 1.31 limits | |
+| begin at a place drawn by lot; one read at a time; give up what is still queued 5 s after meeting | over 2 | 2.25, 1.07 | 2.65, 1.08 |
+| rest after a slow read | 2.36, 1.08 | over 2 | 2.75, 1.06 |
+| **a domain drops what a newcomer returns of its old grant, and reports what lands of it** | 1.19, 1.10 | 1.46, 1.09 | 1.75, 1.05 |
+
+**The wrong guess** was that the waste came before the meeting. Over half came up to 35 s after it. Each lone agent brought a grant of six chunks into its domain, and gave it back when it proved to be no head.
+The domain's planner then granted those chunks itself, unknown to the fleet's, though other domains had long held them. Resting gained nothing until that was mended. It cuts the second reads before the meeting from 28 a second to 11.
+
+What is left is chance: of 400 first reads among 490 chunks, 129 are of a chunk that another has drawn. To keep to one slow read for 5 s after meeting, and not for 1, saves about 15 reads more.
+
+- With `--early`, every agent first reads the small files. Where those were a whole chunk, the fleet read 1.77 copies in 1.13 limits.
+- A registry that stays away keeps storage full, at about a copy every 16 s. Nothing on one agent can prevent that.
+- To wait 45 s instead of 30 would pass this case and no later one, and break promise 141.
+- To drop all reads at the meeting would waste 0.62 copies at 40 s, by arithmetic, since most are nearly done.
+
+An agent now also waits 30 s from the registry's last sign of life, and 50 s in all. A minute without a chunk would break promise 4.
+
+## Kubernetes
+
+| change | why |
+| --- | --- |
+| One list, from the server's cache. A watch that ends goes on from its revision | A list costs as much as the domain is large, and a consistent one decodes every ConfigMap of the namespace |
+| A view is reported from the list, before the watch is granted | Most lists had been thrown away |
+| To seat the senior takes no second list | In a cold start all members try that at once |
+| Heartbeats have their own loop, and the first promises 15 s | A failed one cost a list, and 1,000 new agents sent 333 a second |
+| A try may take three times what the last took, from 8 to 24 s. After a 429 the rest doubles | A request that is given up has cost the server the same |
+| The pool goes only if no request has been answered meanwhile, and a 429's body is read | Each lost connection is a TLS handshake |
+| Rivals for the pulse come at exponentially rising rates | With even turns, each pulse drew 150 conflicts |
+
+Not built: HTTP/2, and following only a domain's oldest members. So in one domain a cold start still sends each member every other's entry once.
+
+## etcd
+
+Renewals are sent every 3 s from the grant on, whatever has been answered. A request that is late no longer ends the session by itself: the agent tries the cheapest read on a new connection to each member,
+and moves only if one of those is answered and its own still is not. So a pause of the whole etcd costs one read for each agent, where it cost a registration and three watches.
+
+A first version put the clock into the stream of renewals. The connection's task owns that stream, so dead sessions went on renewing. Three tests of expiry showed it.
+
+An etcd that is 10 s late still cannot be joined, since a lease has run out before its grant is heard of. A longer lease would keep the dead beyond promise 202.
+
+## A directory
+
+With 500 agents in a domain, a poll opened 500 entries, and now opens 17. See [S304](bugs/S304-directory-costs-the-square.md).
+Cards in the files' names would spare the first reading too, but agents of 0.4.0 could not share such a directory.
