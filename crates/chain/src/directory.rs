@@ -15,6 +15,8 @@ pub struct Directory {
     pub unsought_seats: Vec<Addr>,
     /// The names of the sites that our domain lies in, outermost first.
     pub site: Vec<String>,
+    /// No registry has answered, and nobody is remembered. There may be any number of others.
+    pub is_guess: bool,
 }
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.

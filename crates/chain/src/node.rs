@@ -8,7 +8,7 @@ use crate::{
     Action, Addr, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Request, Source, Status,
     Time, Traffic,
     health::Queue,
-    member::Member,
+    member::{Lone, Member},
     plan::{DomainPlanner, FleetPlanner, Roster},
     talk::{Follower, Lines, Proxy, Role, Standing},
     timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
@@ -358,6 +358,7 @@ impl Node {
             let rosters = self.domain.iter_mut().map(|p| &mut p.roster);
             for roster in rosters.chain(self.fleet.iter_mut().map(|p| &mut p.roster)) {
                 roster.true_count = self.member.chunk_count();
+                roster.grants.start = Lone::start(directory, lines.me, roster.true_count.unwrap_or(0));
                 roster.why_alone = alone[roster.level as usize];
             }
             self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));

@@ -24,7 +24,13 @@ impl Membership {
         let (all, none) = (addrs(&view.seats), Vec::new());
         let (seats, unsought_seats) = if self.cross_domain { (all, none) } else { (none, all) };
         let site = view.members.first().map(Peer::site).unwrap_or_default();
-        Arc::new(Directory { members: addrs(&view.members), seats, unsought_seats, site })
+        Arc::new(Directory {
+            members: addrs(&view.members),
+            seats,
+            unsought_seats,
+            site,
+            is_guess: view.is_guess,
+        })
     }
 
     /// Mates leave while no session runs, too.

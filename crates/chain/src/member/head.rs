@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{depth::Depth, read_meter, runs};
+use super::{Lone, depth::Depth, read_meter, runs};
 use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
@@ -64,6 +64,7 @@ pub struct Head {
     is_resting: bool,
     /// Since when we have always had more to read than room to.
     backlogged: Option<Time>,
+    pub lone: Lone,
 }
 
 /// Our own link to storage, or a lender's.
@@ -125,6 +126,7 @@ impl Default for Head {
             checked: None,
             read_at: None,
             backlogged: None,
+            lone: Lone::default(),
         }
     }
 }
@@ -278,7 +280,7 @@ impl Head {
                 if self.late.insert(chunk) {
                     self.newly_late.insert(chunk);
                 }
-                if can_replace((chunk, asked), window, lines) {
+                if self.lone.is_forfeit(chunk, lines.now) || can_replace((chunk, asked), window, lines) {
                     self.abandoned.insert(chunk);
                     self.recalled.extend((source != Source::Storage).then_some((chunk, lines.now)));
                     lines.act(Action::AbortRead(source, chunk));
@@ -446,6 +448,7 @@ impl Head {
     fn read_run(&mut self, run: Range<ChunkId>, source: Source, needs: &mut Needs, lines: &mut Lines) {
         self.granted.remove_range(run.clone());
         self.begun.extend(run.clone());
+        run.clone().for_each(|chunk| self.lone.handle_read(chunk));
         self.channels.entry(source).or_default().fetch_run(run, source, needs, lines);
     }
 
@@ -508,8 +511,9 @@ impl Head {
         self.abort_borrowing(|_| true, lines);
     }
 
-    pub fn has_abandoned(&self, chunk: ChunkId) -> bool {
-        self.abandoned.contains(chunk)
+    /// And it counts as read.
+    pub fn has_abandoned(&self, chunk: ChunkId, now: Time) -> bool {
+        self.abandoned.contains(chunk) && !self.lone.is_forfeit(chunk, now)
     }
 
     pub fn handle_fetched(
@@ -523,6 +527,7 @@ impl Head {
         let is_straggler = !channel.following.remove(chunk) && channel.depth.is_straggler(chunk);
         channel.depth.end(chunk, *outcome == Outcome::Landed, now);
         self.late.remove(chunk);
+        self.lone.handle_fetched(chunk, channel.window.latest().filter(|_| *outcome == Outcome::Landed), now);
         let is_abandoned = self.abandoned.remove(chunk);
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
@@ -625,6 +630,7 @@ impl Head {
         (channel.window.has_room(if is_sound { 1.5 } else { 1.0 }, now)
             || (is_sound && channel.depth.has_room()))
             && !channel.backoff.is_resting(now)
+            && self.lone.has_room(&channel.window, now)
     }
 }
 

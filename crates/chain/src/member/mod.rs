@@ -7,6 +7,7 @@ mod depth;
 mod gauge;
 mod head;
 mod load;
+mod lone;
 mod manifest_fetcher;
 mod read_meter;
 mod runs;
@@ -16,6 +17,7 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
+pub use self::lone::Lone;
 use self::{
     blame::OwnBlame,
     canvass::Canvass,
@@ -225,8 +227,8 @@ impl Member {
 
     pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
         let Some(load) = &mut self.load else { return };
-        let is_spent =
-            source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
+        let is_spent = source == Source::Storage
+            && (outcome == Outcome::Landed || load.head.has_abandoned(chunk, lines.now));
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
@@ -466,6 +468,7 @@ impl Member {
         }
         if let Some(load) = &mut self.load {
             load.head.only_borrows = self.blame.is_some();
+            directory.inspect(|it| load.head.lone.handle_directory(it, lines.now));
             let has_lapsed = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
             if has_lapsed {
                 load.head.stop();

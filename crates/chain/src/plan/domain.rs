@@ -38,6 +38,8 @@ pub struct DomainPlanner {
     /// What the fleet planner believes that we may read, and that we hold.
     fleet_grant: ChunkSet,
     fleet_credit: ChunkSet,
+    /// What members had been granted before they joined us. It hears when one lands, and decides anew on one that is returned.
+    brought: ChunkSet,
     /// How many of the fleet planner's we have yet to answer, and about what.
     censuses: (u32, ChunkSet),
     /// Chunks that a thief in another domain is waiting for, and until when.
@@ -97,6 +99,7 @@ impl DomainPlanner {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
+            self.brought.add_all(&self.roster.grants.granted_to(joined));
         }
         self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
         if has_returned && self.storage_failures() > 0 {
@@ -350,6 +353,7 @@ impl DomainPlanner {
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
         self.roster.grants.pool.remove_all(&self.withdrawn);
+        self.roster.grants.pool.remove_all(&self.brought.without(&self.fleet_grant));
         let grants = &self.roster.grants;
         let proofs =
             grants.account.confirm(&self.roster.prove_lost(&grants.account.read(&grants.pool), lines));
@@ -411,6 +415,8 @@ impl DomainPlanner {
         let is_held =
             |part: &&Part| self.roster.chunk_count().is_some_and(|count| part.lacking(held, count) == 0);
         let mut gained = self.fleet_grant.common(held);
+        gained.add_all(&self.brought.common(held));
+        self.brought.remove_all(held);
         for part in self.roster.classes.iter().chain([&Part::WHOLE]).filter(is_held) {
             gained.add_all(&part.select(held.without(&self.fleet_credit)));
         }

@@ -70,6 +70,7 @@ impl World<'_> {
                     members: vec![addr_of(id)],
                     seats: vec![addr_of(id)],
                     site: self.registry.site_names(self.network.rack_of[id]),
+                    is_guess: true,
                     ..Directory::default()
                 };
                 self.publish(id, host.view.clone().unwrap_or_else(|| Arc::new(alone())));

@@ -13,6 +13,7 @@ mod found;
 mod leases;
 mod lenders;
 mod line_rate;
+mod lone_agents;
 mod long_rings;
 mod many_versions;
 mod model;

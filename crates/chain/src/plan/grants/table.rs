@@ -21,6 +21,8 @@ pub struct GrantTable {
     pub pool: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
+    /// The rest are granted from here on, and those before it last.
+    pub start: ChunkId,
     /// By the parts of single nodes.
     pub slices: Vec<Part>,
     /// Only a domain's is consulted.
@@ -220,7 +222,9 @@ impl GrantTable {
             let free = reader.part.select(self.pool.without(&held));
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
             let more = reader.asked as usize - chunks.len() as usize;
-            chunks.add_all(&abreast(&self.slices, &free.without(&self.first), more));
+            let rest = free.without(&self.first);
+            let ahead = Some(rest.without(&ChunkSet::all(self.start))).filter(|it| !it.is_empty());
+            chunks.add_all(&abreast(&self.slices, &ahead.unwrap_or(rest), more));
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate(), reader.part.clone()));
             }
