@@ -32,7 +32,7 @@ pub use chainload_chain::Time;
 pub use draw::draw;
 pub use family::Family;
 pub use parts::Split;
-pub use report::{Report, Traffic, Violation, Wait};
+pub use report::{Landing, Report, Traffic, Violation, Wait};
 pub use scenario::{Cut, Fault, Fleet, Memory, Model, Reader, Scenario, Step, When, Who};
 pub use sites::Sites;
 pub use world::run;

@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use chainload_model::ChunkId;
+
 use crate::{HostId, ModelId, Scenario, Time};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
     pub waits: Vec<Wait>,
+    /// Every chunk of the first model that a host has fetched, in order of time.
+    pub landings: Vec<Landing>,
     /// Loads that ended because the source was bad.
     pub failed_loads: usize,
     /// Bytes read from storage, over the bytes of the models.
@@ -51,6 +55,13 @@ pub struct Wait {
     pub was_struck: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Landing {
+    pub at: Time,
+    pub host: HostId,
+    pub chunk: ChunkId,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Traffic {
     pub messages: u64,
@@ -84,6 +95,19 @@ impl Report {
     /// Seconds until the last engine has taken the last byte.
     pub fn slowest_engine(&self) -> f64 {
         self.waits.iter().map(|wait| wait.ingested).max().unwrap_or_default().as_secs_f64()
+    }
+
+    /// Seconds for which each chunk was only in the rack that first had it, shortest first.
+    pub fn stays(&self, scenario: &Scenario) -> Vec<f64> {
+        let mut chunks = BTreeMap::new();
+        for &Landing { at, host, chunk } in &self.landings {
+            let rack = scenario.fleet.rack_of(host);
+            let (home, came, stay) = chunks.entry(chunk).or_insert((rack, at, None));
+            *stay = stay.or((rack != *home).then(|| (at - *came).as_secs_f64()));
+        }
+        let mut stays = Vec::from_iter(chunks.into_values().filter_map(|(.., stay)| stay));
+        stays.sort_by(f64::total_cmp);
+        stays
     }
 
     /// The worst wait of a host that no fault struck, over that host's own floor.

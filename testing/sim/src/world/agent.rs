@@ -16,7 +16,7 @@ use super::{
     host_of,
     index::{INDEX, Indexer},
 };
-use crate::{Fault, HostId, ModelId, Scenario, Time, Wait, ms};
+use crate::{Fault, HostId, Landing, ModelId, Scenario, Time, Wait, ms};
 
 #[derive(Default)]
 pub struct Host {
@@ -233,6 +233,7 @@ impl World<'_> {
 
     pub(super) fn land(&mut self, host: HostId, model: ModelId, chunk: ChunkId) {
         let (now, manifest) = (self.agenda.now, &self.manifests[model]);
+        self.report.landings.extend((model == 0).then_some(Landing { at: now, host, chunk }));
         self.hosts[host].landed_bytes += u64::from(manifest.chunk(chunk).len);
         let copy = &mut self.hosts[host].copies[model];
         copy.have.insert(chunk);
