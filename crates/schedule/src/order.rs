@@ -9,6 +9,8 @@ use crate::{Demand, LEEWAY};
 
 /// A reader is about this much quicker once others have ended, since the budget is more than it takes to fill storage.
 const UNCROWDED: u32 = 2;
+/// Of the mean.
+const FAR_SMALLER: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 pub struct Job {
@@ -26,7 +28,9 @@ pub fn deal(jobs: &[Job], room: u32, width: u32) -> Vec<u32> {
     // If the floor is out of reach, all miss it alike.
     let met = |need: &u32| 1 + need.saturating_sub(1) * free.min(wanted) / wanted.max(1);
     let first = Vec::from_iter(needs.iter().map(met));
-    let limits: [&dyn Fn(usize) -> u32; 4] = [&|at| first[at], &|at| needs[at], &|_| width, &|_| room];
+    let abreast = abreast(jobs, room);
+    let limits: [&dyn Fn(usize) -> u32; 5] =
+        [&|at| first[at], &|at| needs[at], &|at| abreast[at].min(width), &|_| width, &|_| room];
     for limit in limits {
         for &at in &order {
             let more = limit(at).min(jobs[at].demand.readers).saturating_sub(readers[at]).min(free);
@@ -34,6 +38,18 @@ pub fn deal(jobs: &[Job], room: u32, width: u32) -> Vec<u32> {
         }
     }
     readers
+}
+
+/// One server's link may be far narrower than storage, and its version's turn is over before the width has shown that.
+/// So versions that one server each wants first get what lets them end together, but for those that are far smaller.
+fn abreast(jobs: &[Job], room: u32) -> Vec<u32> {
+    let lone =
+        |job: &Job| (job.demand.servers == 1 && !job.demand.is_brief).then_some(job.demand.left_bytes as f64);
+    let (count, all) =
+        (jobs.iter().filter_map(lone).count() as f64, jobs.iter().filter_map(lone).sum::<f64>());
+    let share =
+        |job| lone(job).map(|left| left / all).filter(|share| share * count > FAR_SMALLER).unwrap_or(1.0);
+    jobs.iter().map(|job| (share(job) * f64::from(room)).ceil() as u32).collect()
 }
 
 /// Servers started for each byte read. Of two that are nearly level, the one with more servers goes first: the median
@@ -73,4 +89,15 @@ fn needs(jobs: &[Job], order: &[usize], room: u32, width: u32) -> Vec<u32> {
         (turn, idle, draining) = (turn + left_bytes as f64, idle.saturating_add(draining), servers);
     }
     needs
+}
+
+#[test]
+fn lone_servers_end_together_unless_a_crowd_or_a_small_version_waits() {
+    let job = |(servers, left_bytes)| {
+        let demand = Demand { servers, left_bytes, readers: 32, ..Demand::default() };
+        Job { demand, deadline: 5000.0 }
+    };
+    assert_eq!(deal(&[(1, 500), (1, 500), (1, 1000)].map(job), 32, 32), [8, 8, 16]);
+    assert_eq!(deal(&[(1, 500), (9, 1000), (1, 500)].map(job), 32, 32), [1, 30, 1]);
+    assert_eq!(deal(&[(1, 50), (1, 1000)].map(job), 32, 32), [31, 1]);
 }
