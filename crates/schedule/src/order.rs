@@ -9,6 +9,8 @@ use crate::{Demand, LEEWAY};
 
 /// A reader is about this much quicker once others have ended, since the budget is more than it takes to fill storage.
 const UNCROWDED: u32 = 2;
+/// It takes about so many of the slowest links to fill storage. Fewer leave it idle in any order.
+const MANY_LONE: f64 = 4.0;
 /// Of the mean.
 const FAR_SMALLER: f64 = 0.25;
 
@@ -47,8 +49,12 @@ fn abreast(jobs: &[Job], room: u32) -> Vec<u32> {
         |job: &Job| (job.demand.servers == 1 && !job.demand.is_brief).then_some(job.demand.left_bytes as f64);
     let (count, all) =
         (jobs.iter().filter_map(lone).count() as f64, jobs.iter().filter_map(lone).sum::<f64>());
-    let share =
-        |job| lone(job).map(|left| left / all).filter(|share| share * count > FAR_SMALLER).unwrap_or(1.0);
+    let share = |job| {
+        lone(job)
+            .map(|left| left / all)
+            .filter(|share| count >= MANY_LONE && share * count > FAR_SMALLER)
+            .unwrap_or(1.0)
+    };
     jobs.iter().map(|job| (share(job) * f64::from(room)).ceil() as u32).collect()
 }
 
@@ -97,7 +103,7 @@ fn lone_servers_end_together_unless_a_crowd_or_a_small_version_waits() {
         let demand = Demand { servers, left_bytes, readers: 32, ..Demand::default() };
         Job { demand, deadline: 5000.0 }
     };
-    assert_eq!(deal(&[(1, 500), (1, 500), (1, 1000)].map(job), 32, 32), [8, 8, 16]);
-    assert_eq!(deal(&[(1, 500), (9, 1000), (1, 500)].map(job), 32, 32), [1, 30, 1]);
-    assert_eq!(deal(&[(1, 50), (1, 1000)].map(job), 32, 32), [31, 1]);
+    let beside_lone = |other| deal(&[other, (1, 500), (1, 500), (1, 500)].map(job), 32, 32);
+    assert_eq!(beside_lone((1, 500)), [8; 4]);
+    assert_eq!([(9, 1000), (1, 50)].map(beside_lone), [[29, 1, 1, 1]; 2]);
 }

@@ -177,6 +177,10 @@ impl Head {
         }
     }
 
+    pub fn has_far_to_go(&self) -> bool {
+        self.permit.has_far_to_go
+    }
+
     pub fn grant(&mut self, chunks: &ChunkSet) {
         self.granted.add_all(chunks);
     }

@@ -18,6 +18,9 @@ use crate::{
 /// stops being a head by itself, and few chunks ever exist on one node alone. Early loads read on regardless,
 /// since every engine in the fleet would stop at a chunk that was granted and left unread.
 const READ_AHEAD: Time = ms(400);
+/// Or this many chunks: the second if they have [far to go](crate::talk::Permit::has_far_to_go). A sound ring keeps a dozen
+/// waiting at some links, and a head that gave way to those would read the last of its grant too late for it to get round.
+const READ_AHEAD_CHUNKS: (f64, f64) = (4.0, 16.0);
 /// A head that is short of CPU also waits if its chain has one part in this many of the load for it.
 const READ_AHEAD_SHARE: u32 = 128;
 /// Of the cap on storage, for all who borrow with no grant together.
@@ -216,7 +219,8 @@ impl Load {
         self.read_if_starved(lines);
         let backlog = self.downloader.backlog(&self.needs, lines) as f64;
         let mut ask = 0;
-        let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
+        let least = if self.head.has_far_to_go() { READ_AHEAD_CHUNKS.1 } else { READ_AHEAD_CHUNKS.0 };
+        let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(least);
         // Each hop is then slow, and much of a small version would be on one node alone.
         let is_only_busy = traffic.is_short_of_cpu && !traffic.is_choked && !self.is_held_up(lines.now);
         let most = if is_only_busy { self.needs.size() / READ_AHEAD_SHARE } else { u32::MAX };

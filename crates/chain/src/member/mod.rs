@@ -229,6 +229,10 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let is_spent = source == Source::Storage
             && (outcome == Outcome::Landed || load.head.has_abandoned(chunk, lines.now));
+        let was_read_to_go_far = !matches!(source, Source::Peer(_)) && load.head.has_far_to_go();
+        if outcome == Outcome::Landed && (load.downloader.take_outbound(chunk) || was_read_to_go_far) {
+            self.uploader.hurry_out(chunk);
+        }
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {

@@ -39,6 +39,8 @@ const MAX_STANDBYS: usize = 4;
 const TURN: Time = ms(20_000);
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
+/// Of the usual 32, which is a sixteenth of what is read.
+const FEW_HEADS: u32 = 2;
 
 /// How many lenders are told our name for a version at once. Some may have begun to load it since they lent.
 pub const NAME_CALLS: usize = 4;
@@ -428,6 +430,7 @@ impl FleetPlanner {
         let ring = Ring::new(self.roster.in_need(), &shared);
         let loaders = ring.loaders();
         let is_meshed = ring.is_meshed;
+        let is_long = ring.is_long_for(self.roster.chunk_count().unwrap_or(u32::MAX));
         let heads = loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget);
         let can_anyone_read = self.can_anyone_read();
         // What a lender of another site reads would cross that site's link twice.
@@ -451,11 +454,11 @@ impl FleetPlanner {
         self.dealt.clone_from(&lenders);
         self.turns.note(&lenders);
         // If every loader blames its storage, one of them still has to borrow.
-        let dealt = permits::deal(
-            &Permit { heads: heads.max(1).min(budget), turn: self.turn, lenders },
-            loaders,
-            &self.roster,
-        );
+        let whole =
+            Permit { heads: heads.max(1).min(budget), turn: self.turn, lenders, has_far_to_go: false };
+        let mut dealt = permits::deal(&whole, loaders, &self.roster);
+        // What goes ahead of the rest must be little, in this domain too.
+        dealt.values_mut().for_each(|it| it.has_far_to_go = is_long && it.heads <= FEW_HEADS);
         let mut permits = self.handover.settle(dealt, budget, &self.roster);
 
         let old = mem::take(&mut self.routes);

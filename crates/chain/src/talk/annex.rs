@@ -22,7 +22,8 @@ pub struct Annex {
     fed_by: Option<Addr>,
     was_fed: bool,
     is_on_disk: bool,
-    is_short_of_cpu: bool,
+    /// That a reporter is short of CPU, or that what a permit reads has far to go.
+    is_pressed: bool,
     #[serde(with = "bounds::addrs")]
     exits: Vec<Exit>,
     #[serde(with = "bounds::addrs")]
@@ -40,7 +41,10 @@ impl Annex {
                     it.state.as_ref().is_some_and(by_state) || it.stats.is_some_and(|it| it.is_short_of_cpu)
                 }
                 Message::Offer(offer) => offer.allowance.is_on_disk,
-                Message::Command(Command::Route(route)) => route.permit.turn > 0,
+                Message::Command(Command::Route(route)) => {
+                    route.permit.turn > 0 || route.permit.has_far_to_go
+                }
+                Message::Command(Command::Plan(plan)) => plan.permit.has_far_to_go,
                 _ => false,
             }
     }
@@ -52,19 +56,20 @@ impl Annex {
             Message::Join { state, .. } => follower = Some(&mut **state),
             Message::Report(report) => {
                 swap(&mut report.ask_of, &mut self.to_read);
-                report
-                    .stats
-                    .iter_mut()
-                    .for_each(|it| swap(&mut it.is_short_of_cpu, &mut self.is_short_of_cpu));
+                report.stats.iter_mut().for_each(|it| swap(&mut it.is_short_of_cpu, &mut self.is_pressed));
                 follower = report.state.as_mut();
             }
             Message::Offer(offer) => swap(&mut offer.allowance.is_on_disk, &mut self.is_on_disk),
             Message::Exits(exits) => swap(exits, &mut self.exits),
-            Message::Command(Command::Plan(plan)) => swap(&mut plan.imports, &mut self.exits),
+            Message::Command(Command::Plan(plan)) => {
+                swap(&mut plan.imports, &mut self.exits);
+                swap(&mut plan.permit.has_far_to_go, &mut self.is_pressed);
+            }
             Message::Command(Command::Route(route)) => {
                 swap(&mut route.ways, &mut self.ways);
                 swap(&mut route.unread, &mut self.to_read);
                 swap(&mut route.permit.turn, &mut self.turn);
+                swap(&mut route.permit.has_far_to_go, &mut self.is_pressed);
             }
             _ => {}
         }

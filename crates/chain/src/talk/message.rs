@@ -89,6 +89,8 @@ pub enum Message {
     /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
     Hurry(#[serde(with = "bounds::few")] Vec<Lack>),
     Offer(Offer),
+    /// Ahead of an offer to a mate: our own domain has read these, so all others wait for them to reach its exits.
+    Outbound(ChunkSet),
     /// From downstream in another domain, every second for as long as it lasts.
     Crawl(Crawl),
     /// Refuses a knock, a summons or a follower, from one who plans only for itself for this reason.
@@ -124,6 +126,7 @@ impl Message {
             Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
             Self::Subscribe { have: chunks, .. }
             | Self::Offer(Offer { chunks, .. })
+            | Self::Outbound(chunks)
             | Self::Command(
                 Command::Grant(chunks)
                 | Command::Regrant(chunks, _)
@@ -494,6 +497,10 @@ pub struct Permit {
     pub turn: u16,
     #[serde(with = "bounds::addrs")]
     pub lenders: Vec<Addr>,
+    /// A chunk's way round the fleet takes a fair part of the load's time. So heads read further ahead, and what they read is
+    /// [hurried out](Message::Outbound) of their domains.
+    #[serde(skip)]
+    pub has_far_to_go: bool,
 }
 
 /// Where a lane of some slices leaves a domain, or enters it.

@@ -128,6 +128,11 @@ impl Downloader {
         }
     }
 
+    /// Whether a mate has called this chunk, which has landed, [outbound](Message::Outbound).
+    pub fn take_outbound(&mut self, chunk: ChunkId) -> bool {
+        self.upstreams.iter_mut().filter_map(|up| up.outbound.remove(chunk).then_some(())).count() > 0
+    }
+
     /// Offers a chunk whose fetch has failed to every upstream that has it.
     pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
         self.failed.insert(chunk);
@@ -420,14 +425,15 @@ impl Downloader {
         if from.picked.is_empty() {
             let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
             let picker = self.picker(from, needs, traffic, lines);
-            self.upstreams[place].picked =
-                picker.pick(from, needs.first.iter().chain(urgent), needs.stride());
+            // All other domains wait for an outbound chunk, which would otherwise queue at each of our mates.
+            let preferences = needs.first.iter().chain([&from.outbound]).chain(urgent);
+            self.upstreams[place].picked = picker.pick(from, preferences, needs.stride());
         }
         let from = &self.upstreams[place];
         let chunk = *from.picked.front()?;
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
-        let is_in_the_way =
-            self.urgency.can_wait(chunk) && from.window.len() > 1 && !from.window.has_room(-1.0, now);
+        let can_wait = self.urgency.can_wait(chunk) && !from.outbound.contains(chunk);
+        let is_in_the_way = can_wait && from.window.len() > 1 && !from.window.has_room(-1.0, now);
         (!is_in_the_way).then_some(chunk)
     }
 

@@ -39,6 +39,8 @@ struct Subscriber {
     feed: Feed,
     allowance: Allowance,
     unsent: ChunkSet,
+    /// Those of them that are [outbound](Message::Outbound).
+    outbound: ChunkSet,
     /// When we last spoke, and what we allowed it then.
     told: Option<(Time, Allowance)>,
 }
@@ -55,6 +57,7 @@ impl Uploader {
             feed,
             allowance: if feed.is_standby() { Allowance::NONE } else { Allowance::ALL },
             unsent: feed.lane.select(useful),
+            outbound: ChunkSet::default(),
             told: None,
         };
         self.subscribers.insert(conn, subscriber);
@@ -103,6 +106,12 @@ impl Uploader {
         interested.for_each(|subscriber| _ = subscriber.unsent.insert(chunk));
     }
 
+    /// The chunk is [outbound](Message::Outbound).
+    pub fn hurry_out(&mut self, chunk: ChunkId) {
+        let mates = self.subscribers.values_mut().filter(|it| it.feed.distance == 0);
+        mates.for_each(|mate| _ = mate.outbound.insert(chunk));
+    }
+
     /// Offers cannot be taken back, so after losing chunks we make everyone subscribe again.
     pub fn hang_up(&mut self, lines: &mut Lines) {
         mem::take(&mut self.subscribers).into_keys().for_each(|conn| lines.close(conn));
@@ -119,6 +128,9 @@ impl Uploader {
             if has_first || subscriber.has_news(left.is_some(), self.offers > PROMPT_OFFERS, lines.now) {
                 self.offers += 1;
                 subscriber.told = Some((lines.now, subscriber.allowance));
+                if !subscriber.outbound.is_empty() {
+                    lines.send(conn, Message::Outbound(mem::take(&mut subscriber.outbound)));
+                }
                 let chunks = mem::take(&mut subscriber.unsent);
                 let allowance = Allowance { is_on_disk: self.is_on_disk, ..subscriber.allowance };
                 lines.send(conn, Message::Offer(Offer { chunks, left, allowance }));

@@ -45,6 +45,8 @@ pub struct Upstream {
     pub ready: ChunkSet,
     /// Those of them that are to be asked for next. Some may have been withdrawn since.
     pub picked: VecDeque<ChunkId>,
+    /// What it has called [outbound](Message::Outbound), until that has landed.
+    pub outbound: ChunkSet,
     /// Its offers, oldest first, a tick's worth to a batch.
     batches: VecDeque<(Time, ChunkSet)>,
     /// The chunks that it has yet to load. `None` if it is not loading.
@@ -88,6 +90,7 @@ impl Upstream {
             shunned_until: Time::ZERO,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
+            outbound: ChunkSet::default(),
             picked: VecDeque::new(),
             batches: VecDeque::new(),
             left: None,
@@ -126,6 +129,9 @@ impl Upstream {
 
     pub fn handle_message(&mut self, message: Message, needs: &Needs, now: Time) {
         self.fault.take_if(|(_, trouble)| matches!(trouble, Trouble::Silent | Trouble::Unreachable));
+        if let Message::Outbound(chunks) = &message {
+            self.outbound.add_all(&chunks.common(&needs.wanted));
+        }
         let Message::Offer(Offer { chunks, left, allowance }) = message else { return };
         // The first answer to each new subscription has no rates, and a fall is measured against the peak.
         let allowance = Allowance {

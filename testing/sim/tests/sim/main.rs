@@ -31,6 +31,7 @@ mod stalls;
 mod storage;
 mod storage_views;
 mod successions;
+mod tails;
 mod thrift;
 mod trickles;
 mod unanswered;

@@ -46,7 +46,7 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
         (entry.state.storage_failures, rounds[class], class < usize::from(whole.turn) % classes.len(), class)
     });
 
-    let mut permits = vec![Permit::default(); loaders.len()];
+    let mut permits = vec![Permit { has_far_to_go: whole.has_far_to_go, ..Permit::default() }; loaders.len()];
     let most = loaders.iter().map(|entry| readers(entry)).max().unwrap_or(0).min(whole.heads);
     let turns = (0..most).flat_map(|round| {
         loaders.iter().enumerate().filter(move |(_, entry)| readers(entry) > round).map(|(n, _)| n)

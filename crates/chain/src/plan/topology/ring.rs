@@ -31,6 +31,10 @@ const SHUFFLE_MS: u64 = 8000;
 /// A ring of domains gets shortcuts from this length on. They cost full links a seventh, which at 150 is more than they
 /// gain: see journal/two-thousand.md.
 pub const LONG: usize = 200;
+/// Among fewer domains, each reads too much of the version for that to go ahead of the rest: see journal/the-way-round.md.
+const MANY_DOMAINS: usize = 16;
+/// A hop takes about three chunks' time. With more chunks than this for each, the way round is a twentieth of the load.
+const CHUNKS_A_HOP: u64 = 64;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Upstreams {
@@ -162,6 +166,14 @@ impl<'a> Ring<'a> {
         let useful =
             links.filter(|(from, to)| from.addr != to.addr && to.loads(self.slice) && from.reaches(to));
         useful.map(|(from, to)| (to.addr, from.addr)).collect()
+    }
+
+    /// Whether a chunk's way is worth shortening in a load of so many: to its domain's exit, round this ring of domains,
+    /// and round the last of them.
+    pub fn is_long_for(&self, chunks: u32) -> bool {
+        let largest = self.places.iter().map(|entry| entry.state.loaders).max().unwrap_or(0);
+        let hops = self.places.len() as u64 + u64::from(largest) * 2;
+        self.places.len() >= MANY_DOMAINS && hops * CHUNKS_A_HOP > chunks.into()
     }
 
     /// Moves those who cannot reach the planner's domain to the far side of the ring from it.
