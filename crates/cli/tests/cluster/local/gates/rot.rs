@@ -84,6 +84,14 @@ fn a_frozen_gate_that_has_stepped_aside_does_not_keep_a_rotten_file_in_its_place
         wait_until("paths lead past the gate", || {
             first.ask(&format!("stat -fc %T {gated}/")).unwrap() == "tmpfs"
         })?;
+        // The answer to that look may be an old one, and the kernel then asks the gate again until that has renewed it.
+        let look = || {
+            Ok(Command::new("timeout")
+                .args(["--signal=KILL", "2", "test", "-e"])
+                .arg(&reader.path)
+                .status()?)
+        };
+        wait_until("the kernel has ceased to ask it", || rig.while_frozen(look).unwrap().success())?;
         first.end()?;
         let paths = [reader.path.clone(), Path::new(&gated).join("late.bin")];
         let opens =
