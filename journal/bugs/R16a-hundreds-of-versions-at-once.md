@@ -8,12 +8,13 @@ They read 95 to 129 MB for 60, mostly on a busy machine. All loads ended well. I
 
 **Cause.** Only partly traced. One agent plans every version, on one thread, and each admission there looks at every cached version. By reading, requests for chunks then wait long enough to count as errors.
 
-**Fix.** [R16](R16-refresh-is-quadratic.md) removed the quadratic part. The rest needs a ledger that keeps its totals and its order of eviction, or planners that share the versions out. Neither was tried.
+**Fix.** [R16](R16-refresh-is-quadratic.md) removed the quadratic part. Since [D301](D301-each-load-visits-every-version.md), a load that fits the free room ranks no victims and reads no other version's files, but it still goes through all the copies in memory.
+On a full node it does both. After each burst of loads, the node also lists its versions for the fleet's orders, and rewrites its note of them. The rest needs a ledger that keeps its totals and its order of eviction, or planners that share the versions out. Neither was tried.
 
 **Test.** `crates/cache/src/tests/polling.rs::a_load_costs_the_thread_no_more_beside_many_versions` is expected to fail. It shows the cost of an admission, and not the second reads, which depend on the machine.
 [The index](../one-control-plane.md) has ended the cost of planning on agents that have nothing to do with a version.
 
-**Tried, and not kept:** the most that a short cut for loads that fit could gain. The test's admission was timed in a debug build with whole steps left out.
+**Measured before D301:** the most that a short cut for loads that fit could gain. The test's admission was timed in a debug build with whole steps left out.
 
 | left out | beside 50 versions | beside 1,600 |
 | --- | --: | --: |

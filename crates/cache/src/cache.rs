@@ -23,7 +23,7 @@ use crate::{
         ranking::{Prefetch, Ranking},
         version::held_by,
     },
-    load::{admit::Admitter, backup::Backups, restore::Copier},
+    load::{admit::Admitter, backup::Backups, idle_parts, restore::Copier},
     pins::Pins,
     policy::{Policy, ReuseGap},
     recovery::{
@@ -37,9 +37,6 @@ use crate::{
 };
 
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A replica keeps the folders of this many parts besides those in use, so that their readers return out of turn.
-const KEPT_PARTS: usize = 32;
 
 /// The parts that can be swapped.
 pub struct Parts {
@@ -195,32 +192,11 @@ impl Cache {
     pub fn tidy(&self) {
         self.ledger().refresh();
         self.ledger().keep_to_caps();
-        self.forget_old_parts();
+        idle_parts::sweep(&mut self.ledger(), |_, _| true);
         names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();
         self.pins.tick(&self.ledger);
         self.review.tick(self.manage());
-    }
-
-    /// A version that a load waits for keeps none, or a reader that has leased it could wait for their room for ever.
-    fn forget_old_parts(&self) {
-        let Ledger { versions, queue, .. } = &mut *self.ledger();
-        for entry in versions.values_mut().flat_map(|it| &mut it.entries).filter(|it| !it.is_claimed()) {
-            let kept = if queue.wants(entry.replica.manifest.digest()) { 0 } else { KEPT_PARTS };
-            let old = entry.replica.parts().len().saturating_sub(kept);
-            // Without any, the copy would pass for what a cancelled load has left.
-            let last = entry.ready_parts().last().filter(|_| old > 0 && !entry.is_leased()).cloned();
-            for folder in
-                entry.replica.part_folders().skip(1).take(old).filter(|it| Some(&it.part) != last.as_ref())
-            {
-                if !folder.leases().are_held()
-                    && !folder.gate.may_be_mounted()
-                    && entry.replica.remove_folder(&folder)
-                {
-                    entry.review_soon();
-                }
-            }
-        }
     }
 
     /// Waits for the keepers of readers that have just ended. Call it every second too.

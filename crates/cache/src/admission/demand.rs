@@ -71,6 +71,17 @@ impl Demand {
         plan
     }
 
+    /// None of its versions is in memory, and they all fit in what is free of the tier that it would choose.
+    pub fn has_free_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let is_new = |it: &Item| {
+            ledger.versions.get(&it.model.digest).is_none_or(|it| it.in_memory().next().is_none())
+        };
+        let best = self.placement.tiers().into_iter().find(|&tier| ledger.tiers.caps()[tier] > 0);
+        let fits =
+            |tier| self.items.iter().map(|it| it.sizes.whole(tier)).sum::<Space>().fits_in(ledger.free());
+        !self.placement.is_disk() && self.items.iter().all(is_new) && best.is_some_and(fits)
+    }
+
     pub fn needs<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Vec<Need<'_>> {
         self.items.iter().map(|it| it.need(ledger, plan)).collect()
     }

@@ -113,6 +113,10 @@ impl Item {
         self.suitable(ledger).filter(|entry| entry.is_loading()).min_by_key(|it| !self.is_fetched_by(it))
     }
 
+    pub fn outgrows<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.suitable(ledger).any(|it| !it.growth(&self.sizes.part).fits_in(ledger.free()))
+    }
+
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         ledger.versions.get(&self.model.digest).is_some_and(|version| version.pinned)
     }

@@ -109,7 +109,10 @@ impl Ticket {
         now: Duration,
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
     ) -> Decision<M::Replica> {
-        ledger.refresh();
+        ledger.refresh_for(|digest| self.demand.items.iter().any(|it| it.model.digest == digest));
+        if !self.needs_no_room(ledger) {
+            ledger.refresh();
+        }
         self.has_demoted &= is_copying(ledger);
         self.lacks_gate_since = (!ledger.tiers.gate_answers()).then(|| self.lacks_gate_since.unwrap_or(now));
         let (mut started, asker) = (None, self.demand.asker(ledger));
@@ -192,10 +195,21 @@ impl Ticket {
         }
     }
 
-    /// Each version is whole, so it hardly matters who has leases.
+    /// Each version is whole, or has free room, so it hardly matters who has leases.
     pub(crate) fn needs_no_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         self.demand.priority == Priority::Reader
             && self.demand.items.iter().all(|item| item.whole(ledger).is_some())
+            || self.has_free_room(ledger)
+    }
+
+    /// Whether a copy that it could use would have to grow by more than is free.
+    pub(crate) fn outgrows_its_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.demand.items.iter().any(|it| it.reserved(ledger).is_none() && it.outgrows(ledger))
+    }
+
+    /// It is its turn, and whatever else is cached could not change where it goes.
+    fn has_free_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.demand.has_free_room(ledger) && ledger.queue.check_turn(self.place).is_ok()
     }
 
     pub fn leave<M: TierBackend>(&self, ledger: &mut Ledger<M>) {
@@ -257,7 +271,10 @@ impl Ticket {
             }
             return Ok(Move::Claim(ids));
         }
-        let mut plan = demand.plan(ledger, demand.asker(ledger));
+        let mut plan = match self.has_free_room(ledger) {
+            true => ledger.plan_with_no_victims(),
+            false => demand.plan(ledger, demand.asker(ledger)),
+        };
         let needs = demand.needs(ledger, &plan);
         if !plan.could_ever_fit(&needs, demand.placement) {
             return Ok(Move::Refuse(never_fits(demand, &ledger.tiers)));

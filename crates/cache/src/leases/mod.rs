@@ -93,6 +93,11 @@ impl Leases<'_> {
                 .map_or_else(is_inconclusive, |all| all.iter().any(|it| Leases(it).are_held_here()))
     }
 
+    /// Whether a lease on another folder would count for this one.
+    pub fn may_be_inherited(self) -> bool {
+        !self.predecessors().is_ok_and(|all| all.is_empty())
+    }
+
     /// Those that may be alive. Zero stands for all that cannot be told apart.
     pub fn ids(self) -> Vec<u64> {
         let ids = Vec::from_iter(self.all_live());

@@ -37,11 +37,19 @@ impl<M: TierBackend> Ledger<M> {
         let mut candidates = Vec::from_iter(entries.map(with_worth));
         candidates.sort_by_key(|it| it.0);
         RoomPlan {
+            candidates: candidates.into_iter().map(|it| it.1).collect(),
+            ..self.plan_with_no_victims()
+        }
+    }
+
+    /// It asks nothing of any copy.
+    pub(crate) fn plan_with_no_victims(&self) -> RoomPlan {
+        RoomPlan {
             caps: self.tiers.caps(),
             used: self.charged() - self.imminent(),
             stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum::<Space>()
                 + self.withheld.lasting,
-            candidates: candidates.into_iter().map(|it| it.1).collect(),
+            candidates: Vec::new(),
             may_preempt: true,
             may_spread: self.tiers.can_spread(),
             copy_budget_bytes: u64::MAX,

@@ -32,6 +32,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     parts: Vec<Arc<Part>>,
     /// The charge has not been reviewed since the last claim.
     reserved: bool,
+    /// Nor since a part's folder was removed.
+    has_lost_a_folder: bool,
     /// What it would take in RAM. `None` if it has nothing in the accelerator, or a demotion has failed.
     pub demoted_bytes: Option<u64>,
     /// A demotion has begun since it was last asked for.
@@ -99,6 +101,7 @@ impl<R: StoredReplica> Entry<R> {
             held_before: replica.held(),
             parts: [vec![replica.whole.clone()], replica.parts()].concat(),
             reserved: true,
+            has_lost_a_folder: false,
             demoted_bytes: (replica.layout.space[Tier::Accel] > 0).then_some(u64::MAX),
             is_demoted: false,
             staged_seconds_left: 0,
@@ -295,13 +298,13 @@ impl<R: StoredReplica> Entry<R> {
 
     /// A part's folder has been removed.
     pub fn review_soon(&mut self) {
-        self.reserved = true;
+        self.has_lost_a_folder = true;
     }
 
     pub fn give_back_unused(&mut self) {
         self.set_aside = self.replica.set_aside();
         let trim = self.trimming.take_if(|(busy, _)| busy.strong_count() == 0);
-        let has_shrunk = trim.is_some();
+        let has_shrunk = std::mem::take(&mut self.has_lost_a_folder) || trim.is_some();
         self.vain_trims +=
             u64::from(trim.is_some_and(|(_, before)| before.is_subset(&self.replica.written())));
         self.reserved |= has_shrunk;

@@ -430,6 +430,11 @@ impl<M: TierBackend> Ledger<M> {
 
     /// Catches up with claims, leases and removals that have ended.
     pub fn refresh(&mut self) {
+        self.refresh_for(|_| true);
+    }
+
+    /// The same, but it looks whether a replica has been deleted only if its version `matters`.
+    pub(crate) fn refresh_for(&mut self, matters: impl Fn(Digest) -> bool) {
         self.versions.values_mut().flat_map(|version| &mut version.entries).for_each(Entry::give_back_unused);
         // One at a time, since each decision rests on the replicas that remain.
         let all =
@@ -437,7 +442,8 @@ impl<M: TierBackend> Ledger<M> {
         for (digest, id) in all {
             let Some(version) = self.versions.get(&digest) else { continue };
             let Some(entry) = version.entries.iter().find(|it| it.replica.id == id) else { continue };
-            if self.is_useless((version, entry)) {
+            let is_deleted = matters(digest) && !entry.is_claimed() && entry.replica.is_deleted();
+            if is_deleted || self.is_useless((version, entry)) {
                 self.remove(id);
             } else if entry.replica.has_run_out() && !entry.is_being_filled() && !entry.is_shrinking() {
                 self.undo_failed_load(id);

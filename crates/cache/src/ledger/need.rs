@@ -130,8 +130,7 @@ impl<M: TierBackend> Ledger<M> {
         let is_empty = || replica.held().is_empty() && !entry.is_ready() && !replica.is_in_doubt();
         let has = |is_it: fn(&Keep) -> bool| self.keeps(found).iter().any(is_it);
         !entry.is_claimed()
-            && (replica.is_deleted()
-                || version.is_superseded(entry)
+            && (version.is_superseded(entry)
                 || version.goes_once_idle && version.is_difference()
                 || is_empty() && !replica.has_empty_part() && !has(|it| it.part.chunks().is_empty())
                 || replica.is_unwritable() && !has(|it| it.reason == Reason::Pinned))

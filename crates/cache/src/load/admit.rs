@@ -11,7 +11,7 @@ use crate::{
     disk::{STALL_TIMEOUT, apart},
     leases::closing,
     ledger::{backend::StoredReplica, entry::Purpose, need::Asker},
-    load::{backup::Backups, real_room::make_real_room, restore::Copier},
+    load::{backup::Backups, idle_parts, real_room::make_real_room, restore::Copier},
     recovery::gates::call_the_service,
     shared::SharedLedger,
     tiers::names,
@@ -28,6 +28,9 @@ const MAX_FIRST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A service that is down says so at once. A frozen one must not hold loads up for long.
 const FOR_THE_GATE: Duration = Duration::from_secs(1);
+
+/// Their links go on a thread, which may have to wait for a hash or for `chainload gate`.
+const FOR_IDLE_PARTS: Duration = Duration::from_secs(5);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a SharedLedger, Ticket);
@@ -57,6 +60,7 @@ impl Admitter {
                 .while_it_needs_room(tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)))
                 .await;
         }
+        queued.drop_idle_parts().await;
         queued.1.may_evict = !placement.is_disk();
         let (mut last_poll, has_a_service) = (Duration::ZERO, self.ledger.lock().tiers.gate.is_a_service());
         let admitted = loop {
@@ -176,6 +180,24 @@ impl Admitter {
 }
 
 impl Queued<'_> {
+    /// Those of its own versions, if it needs their room. Otherwise it would take files instead, or be refused.
+    async fn drop_idle_parts(&self) {
+        let (items, began) = (&self.1.demand.items, Instant::now());
+        let may_go =
+            |digest, part: &_| items.iter().any(|it| it.model.digest == digest && *it.sizes.part != *part);
+        let is_due_again = || {
+            let ledger = &mut *self.0.lock();
+            self.1.outgrows_its_room(ledger) && {
+                let is_due_again = idle_parts::sweep(ledger, may_go);
+                ledger.refresh_for(|_| false);
+                is_due_again && ledger.tiers.gate_answers
+            }
+        };
+        while is_due_again() && began.elapsed() < FOR_IDLE_PARTS {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     async fn until_change_of(&self, cue: Cue) {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;

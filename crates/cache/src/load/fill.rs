@@ -143,7 +143,7 @@ impl Fill {
         let cancel = CancelOnDrop::default();
         let (copier, claim, cancelled) = (self.copier.clone(), self.claim.clone(), cancel.0.clone());
         let copied = apart(move || {
-            copier.verifier.verify_untracked(&claim.0)?;
+            copier.verifier.verify_untracked(&claim.0, claim.part())?;
             copier.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
         })
         .await??;
@@ -254,7 +254,7 @@ impl Fill {
             self.protect().await;
         }
         // Drops the replica that this one was promoted from.
-        self.copier.ledger.lock().refresh();
+        self.copier.ledger.lock().refresh_for(|it| it == self.manifest().digest());
         Ok(Some(self.folder.dir.join(chainload_gate::MODEL).shown()))
     }
 
@@ -313,7 +313,10 @@ impl Fill {
 
     /// What readers are given: a way to the stable path that has `model`'s name in it. It is due after [`Self::show`].
     pub fn named_path(&self, model: &chainload_model::ModelRef) -> std::io::Result<PathBuf> {
-        crate::tiers::named_path::make(&self.folder.stable_path().link(), &model.name).map(|it| it.shown())
+        let has_others = |version: &Version| version.names.iter().any(|it| *it != model.name);
+        let has_others = self.copier.ledger.lock().versions.get(&model.digest).is_none_or(has_others);
+        crate::tiers::named_path::make(&self.folder.stable_path().link(), &model.name, has_others)
+            .map(|it| it.shown())
     }
 
     /// [`Self::show`] makes it lead to this fill's files.
@@ -376,10 +379,11 @@ impl Fill {
         if !self.is_complete() {
             return false;
         }
-        let replica = self.replica().clone();
+        let (replica, folder) = (self.replica().clone(), self.folder.clone());
         let turn = replica.turn.clone().lock_owned().await;
-        let protected = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
-        protected.unwrap_or(false) && self.asked().is_whole()
+        let protected =
+            tokio::task::spawn_blocking(move || (sentinel::protect(&replica, &folder), turn).0).await;
+        protected.unwrap_or(false)
     }
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod admit;
 pub(crate) mod backup;
 pub(crate) mod fill;
+pub(crate) mod idle_parts;
 pub(crate) mod late_room;
 pub(crate) mod race;
 mod real_room;

@@ -17,7 +17,7 @@ pub(crate) async fn tend(ledger: &SharedLedger) {
         let folders =
             ledger.entries().flat_map(|it| it.1.replica.part_folders().map(move |folder| (it, folder)));
         let repairs = folders.filter_map(|((version, entry), folder)| {
-            let is_in_use = || entry.is_claimed() || folder.leases().are_held();
+            let is_in_use = || entry.is_claimed() || folder.is_leased();
             folder.gate.bypass_if_at_rest(!entry.is_claimed());
             Some((folder.gate.review(is_in_use, version.is_pinned_to(&entry.replica))?, folder))
         });

@@ -107,14 +107,16 @@ impl Verifier {
             return Ok(());
         }
         let sealed = until_settled(|_| {
-            // A whole copy is sealed whole, so that its folders can be made immutable.
-            let is_complete = replica.is_complete();
-            if !tree.is_closed() && (is_complete || replica.immutable.may_be_on_folders()) {
+            // A whole copy is first sealed whole, so that its folders can be made immutable.
+            let (is_complete, is_closed) = (replica.is_complete(), tree.is_closed());
+            if !is_closed && (is_complete || replica.immutable.may_be_on_folders()) {
                 _ = replica.allow_changes(&[]);
             }
             tree.open()?;
-            self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
-            Ok((!(is_complete && replica.is_complete()) || tree.close()?)
+            self.verify_part(replica, if is_complete && !is_closed { &replica.whole } else { part })?;
+            let has_seen_all = !is_closed || part.is_whole();
+            let close = || if has_seen_all { tree.close() } else { Ok(tree.is_closed()) };
+            Ok((!(is_complete && replica.is_complete()) || close()?)
                 && links.as_ref().map_or(Ok(true), |it| it.close(replica))?)
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
@@ -131,19 +133,19 @@ impl Verifier {
         let _turn = replica.checking.lock();
         let _visit = replica.open_files.visit()?;
         replica.folders.renew_roots()?;
-        self.verify_files(replica)?;
+        self.verify_files(replica, &folder.part)?;
         folder.links.iter().try_for_each(|links| until_settled(|_| links.close(replica)))?;
         replica.open_early(folder)
     }
 
     /// Blocks. Due before a load builds on chunks that an earlier one left. After a restart it fetches while
     /// those are hashed, and its seal finds what else it needs.
-    pub fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
+    pub fn verify_untracked(&self, replica: &Replica, part: &Part) -> io::Result<()> {
         if replica.is_on_disk() || replica.is_newly_adopted.load(Relaxed) {
             return Ok(());
         }
         let _turn = replica.checking.lock();
-        self.verify_files(replica)
+        self.verify_files(replica, part)
     }
 
     /// Other files are left to the next load, since nobody would fetch them again now.
@@ -154,14 +156,14 @@ impl Verifier {
             .inspect(|()| replica.migrate_times())
     }
 
-    fn verify_files(&self, replica: &Replica) -> io::Result<()> {
-        self.settle(replica, &Vec::from_iter(replica.layout.files()))
+    fn verify_files(&self, replica: &Replica, part: &Part) -> io::Result<()> {
+        self.settle(replica, &files_used(replica, part))
             .inspect_err(|error| replica.handle_write_error(error))
     }
 
     /// Of a file that stays unfinished, the part's chunks are hashed unless nobody else can have written to it.
     fn verify_part(&self, replica: &Replica, part: &Part) -> io::Result<()> {
-        let files = Vec::from_iter(replica.layout.files().filter(|&file| part.uses(&replica.manifest, file)));
+        let files = files_used(replica, part);
         let unfinished =
             || files.iter().copied().filter(|&file| !replica.model_dir.tracker.is_finished(file));
         unfinished().for_each(|file| replica.close_if_idle(file));
@@ -176,7 +178,7 @@ impl Verifier {
 
     /// Tells the readers of parts if their links have changed, or their ranges in these files. `checking` is held.
     pub fn look_after_parts(&self, replica: &Replica, files: impl Iterator<Item = usize> + Clone) {
-        for folder in replica.part_folders().skip(1).filter(|folder| folder.leases().are_held()) {
+        for folder in replica.part_folders().skip(1).filter(|folder| folder.is_leased()) {
             folder.links.iter().for_each(|links| links.tell_readers_of_a_change());
             let has_ranges = |&file: &usize| {
                 folder.part.place_of(file).is_none() && folder.part.uses(&replica.manifest, file)
@@ -320,6 +322,10 @@ impl Verifier {
         ledger.counters.rotten_chunks += rotten.len();
         let _ = ledger.losses.send(replica.manifest.digest());
     }
+}
+
+fn files_used(replica: &Replica, part: &Part) -> Vec<usize> {
+    replica.layout.files().filter(|&file| part.uses(&replica.manifest, file)).collect()
 }
 
 /// Calls `look` until that finds nothing to do. It is told whether it is the first.

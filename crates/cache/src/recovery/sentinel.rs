@@ -21,6 +21,7 @@ use crate::{
     shared::SharedLedger,
     tiers::{
         files::{is_own, open_for_reading, stat},
+        part_folder::PartFolder,
         readers_view::{Flaw, find_flaw},
         replica::Replica,
         watcher::may_have_writer,
@@ -69,7 +70,7 @@ impl Sentinel {
             if let (Some(_turn), Ok(_visit)) = (replica.checking.try_lock(), replica.open_files.visit()) {
                 let is_leased = replica.is_leased();
                 if !is_leased || !is_loading(&self.verifier.ledger, &replica) {
-                    make_immutable(&replica, is_leased);
+                    note_refusal(replica.set_immutable(is_leased));
                 }
                 replica.migrate_times();
                 if is_leased || is_touched(&replica) {
@@ -110,7 +111,7 @@ impl Sentinel {
     pub fn stand_down(self) {
         for replica in self.replicas().iter().filter(|replica| !replica.is_leased()) {
             // It does not wait for `checking`, which a hash holds for long: no reader comes after this.
-            make_immutable(replica, false);
+            note_refusal(replica.set_immutable(false));
         }
     }
 
@@ -177,16 +178,16 @@ fn is_loading(ledger: &SharedLedger, replica: &Replica) -> bool {
     !replica.is_complete() && ledger.lock().find(replica.id).is_none_or(|(_, it)| it.is_loading())
 }
 
-/// Blocks. Due before a reader is given a replica. Returns whether all of it is immutable, and as it was verified.
-pub(crate) fn protect(replica: &Replica) -> bool {
+/// Blocks. Due before a reader is given a replica. Returns whether it gets all of it, immutable and as it was verified.
+pub(crate) fn protect(replica: &Replica, folder: &PartFolder) -> bool {
     let _turn = replica.checking.lock();
     let Ok(_visit) = replica.open_files.visit() else { return false };
-    make_immutable(replica, true);
-    replica.is_complete() && replica.immutable.prove(&replica.model_dir)
+    note_refusal(replica.protect(folder));
+    folder.part.is_whole() && replica.is_complete() && replica.immutable.prove(&replica.model_dir)
 }
 
-fn make_immutable(replica: &Replica, on: bool) {
-    if let Err(error) = replica.set_immutable(on) {
+fn note_refusal(flagging: std::io::Result<()>) {
+    if let Err(error) = flagging {
         static SAID: Once = Once::new();
         SAID.call_once(|| {
             tracing::info!(%error, "cannot use the immutable flag, so a write by root would end a model's readers")

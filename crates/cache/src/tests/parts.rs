@@ -100,6 +100,34 @@ impl PartReader {
 }
 
 #[tokio::test]
+async fn the_load_of_a_part_opens_no_file_of_another() {
+    use rustix::fs::inotify;
+    let (node, model) = (Node::new([0, room(11), 0]), model("m"));
+    let cache = node.open();
+    let other = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+    let opens = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&opens, other.path(0), inotify::WatchFlags::OPEN).unwrap();
+    let fill = cache.admit(part(&model, [1], &[]), |_| {}).await.unwrap();
+    fill.open_early().await.unwrap();
+    fill.restore().await.unwrap();
+    assert_eq!(rustix::io::ioctl_fionread(&opens), Ok(0));
+}
+
+#[tokio::test]
+async fn the_folders_of_idle_parts_give_way_to_a_new_one_even_while_another_is_handed_over() {
+    let (node, model) = (Node::new([0, room(11), 0]), model("m"));
+    let cache = node.open();
+    model.load(&cache).await;
+    let _handed_over = cache.admit(part(&model, [11], &[]), |_| {}).await.unwrap();
+    for file in 0..10 {
+        let request = Request { no_wait: true, ..part(&model, [file, file + 1], &[]) };
+        assert!(PartReader::load(&cache, &model, request).await.fetched.is_empty());
+        assert_eq!(cache.held(model.digest()).len(), 44);
+        node.check_ledger(&cache);
+    }
+}
+
+#[tokio::test]
 async fn parts_of_a_version_that_is_too_large_share_their_bytes_and_outlast_a_restart_and_a_reboot() {
     let (node, model) = (Node::new([0, room(5), room(5)]), model("m"));
     let cache = node.open();

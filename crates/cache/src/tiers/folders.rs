@@ -6,6 +6,7 @@ use std::{
 };
 
 use chainload_gate::MODEL;
+use chainload_model::Part;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::Stat;
 
@@ -43,7 +44,7 @@ pub(crate) struct Folders {
     /// For each file in memory, whether it is in [`MODEL`] rather than in [`FILLING`].
     is_in_model: RwLock<Vec<bool>>,
     /// The [folders of its parts](super::part_links), which have other names for its files.
-    parts: Mutex<Vec<Weak<TierPath>>>,
+    parts: Mutex<Vec<(Weak<TierPath>, Arc<Part>)>>,
 }
 
 impl Folders {
@@ -130,16 +131,26 @@ impl Folders {
     }
 
     /// It counts as a part's folder for as long as the result is kept.
-    pub fn add_part(&self, dir: &TierPath) -> Arc<TierPath> {
+    pub fn add_part(&self, dir: &TierPath, part: Arc<Part>) -> Arc<TierPath> {
         let mut parts = self.parts.lock();
-        parts.retain(|it| it.upgrade().is_some_and(|it| it.shown() != dir.shown()));
+        parts.retain(|it| it.0.strong_count() > 0 && it.1 != part);
         let dir = Arc::new(dir.clone());
-        parts.push(Arc::downgrade(&dir));
+        parts.push((Arc::downgrade(&dir), part));
         dir
     }
 
     pub fn parts(&self) -> Vec<Arc<TierPath>> {
-        self.parts.lock().iter().filter_map(Weak::upgrade).collect()
+        self.parts.lock().iter().filter_map(|it| it.0.upgrade()).collect()
+    }
+
+    /// Those that list the file.
+    pub fn parts_with(&self, file: usize) -> Vec<Arc<TierPath>> {
+        self.parts
+            .lock()
+            .iter()
+            .filter(|it| it.1.place_of(file).is_some())
+            .filter_map(|it| it.0.upgrade())
+            .collect()
     }
 
     pub fn in_part(&self, dir: &TierPath, file: usize) -> TierPath {
@@ -150,7 +161,8 @@ impl Folders {
     pub fn has_only_our_names(&self, file: usize, found: &Stat) -> bool {
         let has_it =
             |dir: &&Arc<TierPath>| stat(&self.in_part(dir, file)).is_ok_and(|it| is_same_file(&it, found));
-        found.st_nlink == 1 || found.st_nlink as usize == 1 + self.parts().iter().filter(has_it).count()
+        found.st_nlink == 1
+            || found.st_nlink as usize == 1 + self.parts_with(file).iter().filter(has_it).count()
     }
 
     pub fn in_filling(&self, file: usize) -> TierPath {

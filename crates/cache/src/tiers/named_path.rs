@@ -18,12 +18,12 @@ const MOST_NAMES: usize = 64;
 static CHANGING: Mutex<()> = Mutex::new(());
 
 /// A version with too many names gets the stable path itself.
-pub(crate) fn make(stable: &TierPath, name: &str) -> io::Result<TierPath> {
+pub(crate) fn make(stable: &TierPath, name: &str, has_others: bool) -> io::Result<TierPath> {
     let (_changing, links, digest) =
         (CHANGING.lock(), &stable.root(), stable.file_name().expect("a link has a name"));
     let link = links.join(NAMES).join(name.replace('/', "+")).join(digest);
     let others = || folders(links).filter(|folder| folder.join(digest).is_symlink()).count();
-    if !link.is_symlink() && others() >= MOST_NAMES {
+    if has_others && !link.is_symlink() && others() >= MOST_NAMES {
         return Ok(stable.clone());
     }
     if is_beneath_own_folders(&link) {

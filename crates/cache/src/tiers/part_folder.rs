@@ -7,7 +7,10 @@
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, FileExt},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Instant,
 };
 
@@ -42,6 +45,10 @@ pub(crate) struct PartFolder {
     pub sealed: Mutex<Option<Instant>>,
     /// As many as there were leases at the last sweep, so that an offer costs the same however many there are.
     offers_until_sweep: Mutex<usize>,
+    /// Counts what may have begun a lease, from 1.
+    beginnings: AtomicU64,
+    /// That count, when a look last found no lease.
+    idle_at: AtomicU64,
     /// The root of the first memory tier.
     top: Option<TierPath>,
 }
@@ -71,6 +78,8 @@ impl PartFolder {
                 .then(|| PartLinks::new(contents.clone(), folders.clone(), part.clone(), &dir)),
             sealed: Mutex::default(),
             offers_until_sweep: Mutex::default(),
+            beginnings: 1.into(),
+            idle_at: 0.into(),
             part,
             dir,
             top,
@@ -102,11 +111,29 @@ impl PartFolder {
         Leases(&self.dir)
     }
 
+    /// Leases end unheard, but begin only by an offer or an inheritance. So an idle folder is looked into once.
+    pub fn is_leased(&self) -> bool {
+        let beginnings = self.beginnings.load(SeqCst);
+        if self.idle_at.load(SeqCst) == beginnings {
+            return false;
+        }
+        let is_leased = self.leases().are_held();
+        if !is_leased && !self.leases().may_be_inherited() {
+            self.idle_at.store(beginnings, SeqCst);
+        }
+        is_leased
+    }
+
+    /// Has the next question about its leases answered from its files.
+    pub fn look_again(&self) {
+        self.beginnings.fetch_add(1, SeqCst);
+    }
+
     /// Under the ledger's lock, or a look at the leases under that lock might miss this one.
     pub fn offer_lease(&self, pid: Option<u32>) -> io::Result<Offer> {
         let mut offers = self.offers_until_sweep.lock();
         *offers = offers.checked_sub(1).map_or_else(|| self.leases().sweep(), Ok)?;
-        self.leases().offer(&self.dir.shown(), pid)
+        self.leases().offer(&self.dir.shown(), pid).inspect(|_| self.look_again())
     }
 
     /// # Panics
@@ -120,7 +147,9 @@ impl PartFolder {
 
     /// Points the stable path here. Returns false instead if that would take files away from a reader.
     pub fn show(&self, view: View) -> io::Result<bool> {
-        let is_shown = self.stable_path().show(view, view == View::Early || self.gate.is_spread())?;
+        let is_shown = self.stable_path().show(view, view == View::Early || self.gate.is_spread());
+        self.look_again();
+        let is_shown = is_shown?;
         if view == View::Whole {
             self.gate.allow_bypass();
         }

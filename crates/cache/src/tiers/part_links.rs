@@ -40,12 +40,22 @@ pub(crate) struct PartLinks {
     closed: Mutex<Option<u64>>,
     /// From when the folder was chosen for removal, until it is emptied or asked for again.
     is_unwanted: AtomicBool,
+    /// As the last [`Self::set_immutable`] left them.
+    is_flagged: AtomicBool,
 }
 
 impl PartLinks {
     pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, part: Arc<Part>, dir: &TierPath) -> Self {
-        let dir = folders.add_part(dir);
-        Self { contents, folders, part, dir, closed: Mutex::default(), is_unwanted: false.into() }
+        let dir = folders.add_part(dir, part.clone());
+        Self {
+            contents,
+            folders,
+            part,
+            dir,
+            closed: Mutex::default(),
+            is_unwanted: false.into(),
+            is_flagged: false.into(),
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -67,6 +77,17 @@ impl PartLinks {
 
     /// Sets or clears the immutable flag on its folders. `model/` gets it first, and loses it last.
     pub fn set_immutable(&self, gate: &Gate, on: bool) -> io::Result<()> {
+        let outcome = self.flag_folders(gate, on);
+        self.is_flagged.store(on && outcome.is_ok(), SeqCst);
+        outcome
+    }
+
+    /// Touches no file.
+    pub fn was_left_immutable(&self) -> bool {
+        self.is_flagged.load(SeqCst)
+    }
+
+    fn flag_folders(&self, gate: &Gate, on: bool) -> io::Result<()> {
         let mut folders = self.all_folders();
         if folders.iter().all(|it| is_immutable(it) == on) {
             return Ok(());

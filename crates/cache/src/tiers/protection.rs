@@ -13,11 +13,27 @@ impl Replica {
             let parts = if flag.is_clear() { Ok(()) } else { self.flag_parts(|_| Some(false)) };
             return parts.and_then(|()| flag.clear(model));
         }
+        self.make_immutable(|_, is_due| Some(is_due()))
+    }
+
+    /// The same for a new reader. It looks at no other part's folders, unless they are known to lack the flag.
+    pub(crate) fn protect(&self, own: &PartFolder) -> io::Result<()> {
+        self.make_immutable(|it, is_due| {
+            let is_done = it.part != own.part && it.links.as_ref().is_some_and(|it| it.was_left_immutable());
+            (!is_done && is_due()).then_some(true)
+        })
+    }
+
+    fn make_immutable(
+        &self,
+        choose: impl Fn(&PartFolder, &dyn Fn() -> bool) -> Option<bool>,
+    ) -> io::Result<()> {
+        let (flag, model) = (&self.immutable, &self.model_dir);
         if !(flag.covers(model) || self.is_complete() && !self.folders.are_all_in_model()) {
             flag.set(model)?;
         }
-        let is_due = |it: &PartFolder| self.holds_part(&it.part) && it.leases().are_held();
-        self.flag_parts(|it| (!flag.is_clear()).then(|| is_due(it)))
+        let is_due = |it: &PartFolder| self.holds_part(&it.part) && it.is_leased();
+        self.flag_parts(|it| if flag.is_clear() { None } else { choose(it, &|| is_due(it)) })
     }
 
     /// Due before the agent changes these files, or the replica's own folders. No change may follow a failure: an

@@ -157,7 +157,7 @@ impl Replica {
         self.part_folders.lock().clone().into_iter()
     }
 
-    /// While it has no claim. Returns whether the folder has gone.
+    /// While its part has no claim. Returns whether the folder has gone.
     /// Its hard links go first. That may need the gate, and is then left to a thread.
     pub(crate) fn remove_folder(self: &Arc<Self>, folder: &Arc<PartFolder>) -> bool {
         if let Some(links) = folder.links.as_ref().filter(|it| it.has_files() && it.give_up()) {

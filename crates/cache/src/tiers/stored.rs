@@ -22,7 +22,7 @@ impl StoredReplica for Replica {
     type Removal = Removal;
 
     fn is_leased(&self) -> bool {
-        self.part_folders().any(|folder| folder.leases().are_held())
+        self.part_folders().any(|folder| folder.is_leased())
     }
 
     fn parts(&self) -> Vec<Arc<Part>> {
@@ -30,7 +30,7 @@ impl StoredReplica for Replica {
     }
 
     fn is_leased_for(&self, part: &Part) -> bool {
-        self.part_folders().any(|folder| *folder.part == *part && folder.leases().are_held())
+        self.part_folders().any(|folder| *folder.part == *part && folder.is_leased())
     }
 
     fn lease_ids(&self) -> Vec<u64> {
@@ -42,6 +42,9 @@ impl StoredReplica for Replica {
     }
 
     fn opened(&self, is_victim: bool) -> Option<Opened> {
+        if is_victim {
+            self.part_folders().for_each(|folder| folder.look_again());
+        }
         self.find_opened(is_victim)
     }
 
