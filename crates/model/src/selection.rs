@@ -46,13 +46,14 @@ impl Selection {
         (!only.is_empty()).then(|| Self { only, ..Self::default() })
     }
 
-    /// Whether there are such bytes, and each lies in one of its ranges.
-    pub fn has_range(&self, file: &str, bytes: std::ops::Range<u64>) -> bool {
-        let mut ranges = self.ranges.get(file).cloned().unwrap_or_default();
-        ranges.sort_unstable();
-        let reach =
-            ranges.iter().fold(bytes.start, |at, &(start, end)| if start <= at { at.max(end) } else { at });
-        !bytes.is_empty() && bytes.end <= reach
+    /// Tells whether there are such bytes of a file, and each lies in one of its ranges.
+    pub fn has_range(&self) -> impl Fn(&str, std::ops::Range<u64>) -> bool + Send + Sync {
+        let joined = BTreeMap::from_iter(self.ranges.iter().map(|(file, ranges)| (&**file, join(ranges))));
+        move |file, bytes| {
+            let ranges = joined.get(file).map_or(&[][..], Vec::as_slice);
+            let last = ranges[..ranges.partition_point(|it| it.0 <= bytes.start)].last();
+            !bytes.is_empty() && last.is_some_and(|it| bytes.end <= it.1)
+        }
     }
 
     /// Finds the mistakes that show with no manifest.
@@ -104,6 +105,14 @@ impl Selection {
         }
         Ok(chunks)
     }
+}
+
+/// In order, and with a gap between each two.
+fn join(ranges: &[(u64, u64)]) -> Vec<(u64, u64)> {
+    let mut ranges = ranges.to_vec();
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, last| (next.0 <= last.1).then(|| last.1 = last.1.max(next.1)).is_some());
+    ranges
 }
 
 fn parse(text: &str) -> Result<Pattern, BadSelection> {
@@ -161,6 +170,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn it_has_a_range_if_it_has_each_byte(ranges in vec((0..30u64, 0..30u64), 0..6), start in 0..30u64, end in 0..30u64) {
+            let has_byte = |byte| ranges.iter().any(|&(from, to)| (from..to).contains(&byte));
+            let selection = Selection { ranges: [("g".into(), ranges.clone())].into(), ..Selection::default() };
+            prop_assert_eq!(selection.has_range()("g", start..end), start < end && (start..end).all(has_byte));
+            prop_assert!(!selection.has_range()("h", start..end));
+        }
+
         #[test]
         fn a_part_has_just_the_chunks_that_its_files_and_ranges_touch(
             files in vec(0..5usize, 1..3),

@@ -2,9 +2,9 @@
 
 use std::{fmt::Display, io, sync::Arc, time::Instant};
 
-use chainload_cache::{Cache, Fill, LateRoom};
+use chainload_cache::{Cache, Fill, LateRoom, Placement};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
-use chainload_model::{ChunkSet, Digest, Manifest};
+use chainload_model::{ChunkSet, Digest, Manifest, Part, Selection};
 use chainload_relay::{Relay, RelayError};
 use chainload_store::{Store, StoreError};
 
@@ -67,6 +67,28 @@ impl Loader {
     /// Whether a load of it would have to search for its manifest, and be the first to.
     pub fn is_new(&self, model: &ModelRef) -> bool {
         self.cache.manifest(model.digest).is_none() && !self.table.has(model.digest)
+    }
+
+    /// Whether a reader would find that part of `model` there, and all of the others.
+    pub async fn has_in_memory(
+        &self,
+        model: &ModelRef,
+        part: Option<&Selection>,
+        others: &[ModelRef],
+    ) -> bool {
+        for (digest, selection) in
+            others.iter().map(|it| (it.digest, None)).chain([(model.digest, part.cloned())])
+        {
+            let Some(manifest) = self.cache.manifest(digest) else { return false };
+            let part = match selection {
+                None => Ok(Part::whole(&manifest)),
+                Some(selection) => crate::blocking(move || selection.resolve(&manifest)).await,
+            };
+            if !part.is_ok_and(|it| self.cache.holds(digest, &it, Placement::Memory)) {
+                return false;
+            }
+        }
+        true
     }
 
     /// A version's manifest, from wherever it is. That is no load of the version.

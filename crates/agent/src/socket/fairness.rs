@@ -5,6 +5,7 @@
 
 use std::{collections::HashMap, fs, ops::Range, pin::pin, sync::Arc, task::Poll, time::Duration};
 
+use chainload_client::protocol::MAX_REQUEST_BYTES;
 use futures::{pending, poll};
 use rustix::{
     process::{Resource, geteuid, getrlimit},
@@ -28,9 +29,30 @@ const SEARCH_BURST: u32 = 128;
 const SEARCH_GAP: Duration = Duration::from_millis(100);
 /// All ordinary users together may search as much as this many.
 const SEARCHERS: u32 = 4;
-/// A user's connections with long requests: four for each rank of a server with 16. All ordinary users together get
-/// a quarter more.
-const LONG_REQUESTS: usize = 64;
+/// Of a user's long requests in each lane: four of the longest for each rank of a server with 16. All ordinary users
+/// together get a quarter more.
+const REQUEST_BYTES: usize = 64 * MAX_REQUEST_BYTES;
+
+/// Each has allowances of its own, so that loads that wait, perhaps for days, keep out none that could be served now.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    /// For reading a request, and for a load that is all in memory.
+    Prompt,
+    Waiting,
+}
+
+struct Allowances {
+    /// How many versions loads may still ask for, beyond the first of each.
+    versions: Semaphore,
+    request_bytes: Semaphore,
+}
+
+fn lanes(versions: usize, request_bytes: usize) -> [Allowances; 2] {
+    [(); 2].map(|()| Allowances {
+        versions: Semaphore::new(versions),
+        request_bytes: Semaphore::new(request_bytes),
+    })
+}
 
 pub struct Users {
     shares: HashMap<u32, Arc<Share>>,
@@ -40,8 +62,7 @@ pub struct Users {
 
 /// What all users but root and our own have between them. They take turns at each.
 struct Commons {
-    versions: Semaphore,
-    long_requests: Semaphore,
+    lanes: [Allowances; 2],
     /// They may have three quarters of the thread.
     rested: Mutex<Instant>,
     searches_paid: Mutex<Instant>,
@@ -49,9 +70,7 @@ struct Commons {
 
 /// What one user's connections have between them.
 pub struct Share {
-    /// How many versions its loads may still ask for, beyond the first of each.
-    versions: Semaphore,
-    long_requests: Semaphore,
+    lanes: [Allowances; 2],
     /// When it will have rested for as long as it has worked.
     rested: Mutex<Instant>,
     /// When a gap will have passed for each search that it has started.
@@ -75,8 +94,7 @@ impl Users {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());
         let (versions, now) = ((descriptors as usize / 4).max(2 * versions_each()), Instant::now());
         let commons = Commons {
-            versions: Semaphore::new(versions),
-            long_requests: Semaphore::new(LONG_REQUESTS * 5 / 4),
+            lanes: lanes(versions, REQUEST_BYTES * 5 / 4),
             rested: now.into(),
             searches_paid: now.into(),
         };
@@ -95,11 +113,10 @@ impl Users {
 
     pub fn share_of(&mut self, user: u32) -> Arc<Share> {
         self.shares.retain(|_, share| Arc::strong_count(share) > 1 || share.is_tired());
-        let (versions, now) = (Semaphore::new(versions_each()), Instant::now());
+        let now = Instant::now();
         let commons = (!is_privileged(user)).then(|| self.commons.clone());
         let share = Share {
-            versions,
-            long_requests: Semaphore::new(LONG_REQUESTS),
+            lanes: lanes(versions_each(), REQUEST_BYTES),
             rested: now.into(),
             searches_paid: now.into(),
             commons,
@@ -109,19 +126,25 @@ impl Users {
 }
 
 impl Share {
-    pub async fn draw(&self, versions: usize) -> Vec<SemaphorePermit<'_>> {
+    pub async fn draw(&self, lane: Lane, versions: usize) -> Vec<SemaphorePermit<'_>> {
         let mut drawn = Vec::new();
-        for pool in [&self.versions].into_iter().chain(self.commons.as_ref().map(|it| &it.versions)) {
-            drawn.push(pool.acquire_many(versions as u32).await.expect("it is never closed"));
+        for pool in self.allowances(lane) {
+            drawn.push(pool.versions.acquire_many(versions as u32).await.expect("it is never closed"));
         }
         drawn
     }
 
     /// With none the client is hung up on, and so asks again.
-    pub fn draw_long_request(&self) -> Option<Vec<SemaphorePermit<'_>>> {
-        let pools =
-            [&self.long_requests].into_iter().chain(self.commons.as_ref().map(|it| &it.long_requests));
-        pools.map(|pool| pool.try_acquire().ok()).collect()
+    pub fn draw_request_bytes(&self, lane: Lane, bytes: usize) -> Option<Vec<SemaphorePermit<'_>>> {
+        self.allowances(lane)
+            .into_iter()
+            .map(|it| it.request_bytes.try_acquire_many(bytes as u32).ok())
+            .collect()
+    }
+
+    fn allowances(&self, lane: Lane) -> Vec<&Allowances> {
+        let all = [&self.lanes].into_iter().chain(self.commons.as_ref().map(|it| &it.lanes));
+        all.map(|lanes| &lanes[lane as usize]).collect()
     }
 
     /// Waits until the user may start as many searches as `count` then says. None never waits.
@@ -245,8 +268,9 @@ async fn a_user_who_has_to_rest_does_not_keep_others_from_their_turn_to_search()
 fn one_users_long_requests_keep_out_nobody_elses() {
     let mut users = Users::with_sub_uids("");
     let [greedy, other, root] = [1_000_000, 1_000_001, 0].map(|uid| users.share_of(uid));
-    let held =
-        [&greedy, &other, &root].map(|it| Vec::from_iter(std::iter::from_fn(|| it.draw_long_request())));
+    let held = [&greedy, &other, &root].map(|it| {
+        Vec::from_iter(std::iter::from_fn(|| it.draw_request_bytes(Lane::Prompt, MAX_REQUEST_BYTES)))
+    });
     assert_eq!(held.each_ref().map(Vec::len), [64, 16, 64]);
 }
 

@@ -7,7 +7,7 @@ use tokio_util::{
     codec::{Decoder, LinesCodec, LinesCodecError},
 };
 
-use super::fairness::Share;
+use super::fairness::{Lane, Share};
 
 const SHORT_BYTES: usize = 64 << 10;
 const LISTS: [&[u8]; 3] = [br#""part""#, br#""models""#, br#""targets""#];
@@ -15,13 +15,31 @@ const LISTS: [&[u8]; 3] = [br#""part""#, br#""models""#, br#""targets""#];
 pub struct Lines<'a> {
     codec: LinesCodec,
     share: &'a Share,
-    /// Kept from its first long request on, as its buffer is.
-    long: Option<Vec<SemaphorePermit<'a>>>,
+    /// Of its longest request. Its buffer stays that large.
+    most_bytes: usize,
+    /// From a long request on, it has room in one lane or the other.
+    prompt: Option<Vec<SemaphorePermit<'a>>>,
+    waiting: Option<Vec<SemaphorePermit<'a>>>,
 }
 
 impl<'a> Lines<'a> {
     pub fn new(share: &'a Share) -> Self {
-        Self { codec: LinesCodec::new_with_max_length(SHORT_BYTES), share, long: None }
+        let codec = LinesCodec::new_with_max_length(SHORT_BYTES);
+        Self { codec, share, most_bytes: 0, prompt: None, waiting: None }
+    }
+
+    pub fn has_been_long(&self) -> bool {
+        self.most_bytes > SHORT_BYTES
+    }
+
+    /// Leaves the prompt lane. `None` if the other has no room.
+    pub fn stand_aside(&mut self) -> Option<()> {
+        if self.prompt.is_some() {
+            self.waiting = None;
+            self.waiting = Some(self.share.draw_request_bytes(Lane::Waiting, self.most_bytes)?);
+            self.prompt = None;
+        }
+        Some(())
     }
 }
 
@@ -36,11 +54,13 @@ impl Decoder for Lines<'_> {
         };
         if self.codec.max_length() == SHORT_BYTES && bytes.get(..SHORT_BYTES).is_some_and(has_a_list) {
             let busy = std::io::Error::from(std::io::ErrorKind::ResourceBusy);
-            self.long = Some(self.long.take().or_else(|| self.share.draw_long_request()).ok_or(busy)?);
+            let draw = || self.share.draw_request_bytes(Lane::Prompt, MAX_REQUEST_BYTES);
+            self.prompt = Some(self.prompt.take().or_else(draw).ok_or(busy)?);
             self.codec = LinesCodec::new_with_max_length(MAX_REQUEST_BYTES);
         }
         let line = self.codec.decode(bytes)?;
-        if line.is_some() {
+        if let Some(line) = &line {
+            self.most_bytes = self.most_bytes.max(line.len());
             self.codec = LinesCodec::new_with_max_length(SHORT_BYTES);
         }
         Ok(line)

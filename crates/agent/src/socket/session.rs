@@ -30,7 +30,7 @@ use tracing::{info, warn};
 
 use super::{
     clients::{Activity, Doing},
-    fairness::{MAX_VERSIONS, Share},
+    fairness::{Lane, MAX_VERSIONS, Share},
     file_reply,
     lines::Lines,
 };
@@ -142,6 +142,7 @@ impl Session<'_> {
                 self.load((model, part), with, tier, no_wait, has_lease, early && !may_be_old).await?
             }
             Request::Wait { model, until, part } => {
+                self.stand_aside()?;
                 self.await_searches(&[&model]).await?;
                 let load = Arc::new(Load::follow(&agent.loader, model).of_part(part));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
@@ -298,6 +299,12 @@ impl Session<'_> {
         }
     }
 
+    /// For a request that may wait for long.
+    fn stand_aside(&mut self) -> anyhow::Result<Lane> {
+        self.requests.decoder_mut().stand_aside().context("too many long requests are waiting")?;
+        Ok(Lane::Waiting)
+    }
+
     async fn await_searches(&mut self, models: &[&ModelRef]) -> anyhow::Result<()> {
         let loader = &self.agent.loader;
         let turn = self.share.start_searches(|| models.iter().filter(|model| loader.is_new(model)).count());
@@ -329,8 +336,11 @@ impl Session<'_> {
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
         let marks = &agent.commander.orders.marks;
         let ticket = (!has_lease).then(|| marks.draw());
+        let needs_a_lane = !with.is_empty() || self.requests.decoder().has_been_long();
+        let is_cached = needs_a_lane && agent.loader.has_in_memory(&model, part.as_ref(), &with).await;
+        let lane = if is_cached { Lane::Prompt } else { self.stand_aside()? };
         let _drawn =
-            self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
+            self.attend(self.share.draw(lane, with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let pid = visible_pid(self.client);
         let versions = Vec::from_iter([&model].into_iter().chain(&with).map(|it| it.digest));
@@ -377,10 +387,11 @@ impl Session<'_> {
         .await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
+        let part = part.unwrap_or_default();
+        let has_range = part.has_range();
         let has_all_of = |file: &str| {
             let manifest = offered[0].fill.manifest();
-            let size = manifest.find(file).map(|it| manifest.files()[it].size);
-            part.as_ref().zip(size).is_some_and(|(part, size)| part.has_range(file, 0..size))
+            manifest.find(file).is_some_and(|it| has_range(file, 0..manifest.files()[it].size))
         };
         let open = |file: &str| {
             let explain = |error| format!("cannot open {file}: {error}");
@@ -394,7 +405,7 @@ impl Session<'_> {
             match self.listen().await?.context("it hung up")?? {
                 Request::Leased => break,
                 Request::Read { file, range: (start, end) } => {
-                    if !part.as_ref().is_some_and(|it| it.has_range(&file, start..end)) {
+                    if !has_range(&file, start..end) {
                         let cause =
                             format!("bytes {start} to {end} of {file:?} are not among this load's ranges");
                         return Err(bad_request(cause).into());
