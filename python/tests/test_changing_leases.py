@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import Agent, Cluster, known_bug, make_mutable, wait_until
+from conftest import Agent, Cluster, known_bug, make_mutable, require, wait_until
 
 import chainload
 
@@ -247,6 +247,52 @@ def test_the_lease_ends_once_the_engine_is_ready_and_uses_no_file(
     time.sleep(0.5)
     run.stdin.close()
     assert run.wait() == 0
+
+
+def test_the_lease_stays_while_an_engine_whose_first_thread_has_ended_uses_a_file(cluster: Cluster) -> None:
+    agent, ref = cluster.add_agent(), cluster.publish("m", {"weights": os.urandom(BYTES)})
+    run, _ = start_engine(agent, ref)
+    tell(
+        run,
+        "import ctypes, time; file = open(path); threading.Thread(target=lambda: ("
+        "list(iter(lambda: time.sleep(0.01) or ') Z ' in open('/proc/self/stat').read(), True)),"
+        "http.server.SimpleHTTPRequestHandler(*socket.socket(fileno=int(sys.argv[2])).accept(), None),"
+        "input(), file.close(), input(), os._exit(0))).start(); ctypes.CDLL(None).pthread_exit(0)",
+    )
+    assert "keeps its lease while process" in next(it for it in run.stderr if "is ready" in it)
+    tell(run, "close it")
+    wait_until(lambda: not leased(agent))
+    tell(run, "end")
+    assert run.wait() == 0
+
+
+@pytest.mark.parametrize(
+    ("limit", "flags"),
+    [("200", ["--on-change=true"]), ("200:1024", ["--release-when-ready", "--ready-url=http://127.0.0.1:1"])],
+)
+def test_a_users_servers_may_have_more_leases_between_them_than_each_has_descriptors(
+    cluster: Cluster, limit: str, flags: list[str]
+) -> None:
+    """The kernel exempts root, and counts by user. So these have one that no other test has."""
+    require("root", os.geteuid() == 0)
+    cluster.dir.chmod(0o755)
+    agent, ref = cluster.add_agent(socket_mode=666), cluster.publish("m", {"w": b"weights"})
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    others = [f"--with=l{it}={cluster.publish(f'l{it}', {'w': bytes([it])})}" for it in range(31)]
+    user = 3_000_000 + os.getpid()
+    launcher = [
+        "prlimit",
+        f"--nofile={limit}",
+        "setpriv",
+        f"--reuid={user}",
+        f"--regid={user}",
+        "--clear-groups",
+    ]
+    for _ in range(9):
+        run = agent.spawn(
+            "run", "m:prod", *others, *flags, "--", "sh", "-c", "ulimit -n; cat", launcher=launcher
+        )
+        assert run.stdout.readline() == "200\n"
 
 
 def test_gc_keeps_the_version_of_an_engine_that_has_released_it(cluster: Cluster) -> None:

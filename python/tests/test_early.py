@@ -10,7 +10,8 @@ import time
 
 import numpy
 import pytest
-from conftest import BINARY, wait_until
+from conftest import BINARY, Agent, Cluster, wait_until
+from held_store import HeldStore
 from safetensors.numpy import save
 
 import chainload
@@ -168,6 +169,22 @@ with contextlib.suppress(chainload.BadSource):
     assert engine.stdout.read() == ""
     engine.send_signal(signal.SIGCONT)
     assert engine.wait() == 65
+
+
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_the_worker_of_a_killed_run_is_ended_only_if_the_load_fails(
+    cluster: Cluster, ref: str, agent: Agent, held: HeldStore, is_sound: bool
+) -> None:
+    script = f"(echo started; wc -c < {{}}/{SECOND}) & wait"
+    engine = agent.spawn("run", ref, "--early", "--", "sh", "-c", script)
+    assert engine.stdout.readline() == "started\n"
+    engine.kill()
+    engine.wait()
+    if not is_sound:
+        (cluster.store / "llama" / SECOND).write_bytes(bytes(len(FILES[SECOND])))
+    held.release_all()
+    assert engine.stdout.read() == (f"{len(FILES[SECOND])}\n" if is_sound else "")
+    wait_until(lambda: agent.command("evict", ref).returncode != 76)
 
 
 def test_ctrl_c_reaches_an_early_command_once(ref, agent):

@@ -242,7 +242,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let minder = node.into_minder(args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
     let leases = Leases::new(leases)?;
     if args.release_when_ready || args.on_change.is_some() {
-        hand_down(leases.shelf()?)?;
+        hand_down(leases.shelf(ending)?)?;
     }
     let readiness =
         args.ready_url.map(|url| Readiness { url, agent: client.clone(), model: models[0].clone() });

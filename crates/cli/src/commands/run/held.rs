@@ -85,8 +85,8 @@ struct Shared {
     failure: Mutex<Option<Error>>,
     /// Our end and the keeper's, of the socket for [`changes`]. A lease that lies unread in the second lasts until it is closed.
     ends: (UnixDatagram, Mutex<Option<UnixDatagram>>),
-    /// Both ends of the socket that is their [shelf](Leases::shelf).
-    shelf: Mutex<Option<(UnixDatagram, UnixDatagram)>>,
+    /// Both ends of the socket that is their [shelf](Leases::shelf), and the leases that stay off it.
+    shelf: Mutex<Option<(UnixDatagram, UnixDatagram, Vec<RawFd>)>>,
 }
 
 impl Leases {
@@ -98,20 +98,22 @@ impl Leases {
     }
 
     /// A socket in which copies of the current leases lie unread. Whoever inherits it keeps them if we and the keeper are
-    /// killed, and yet we can take them back.
-    pub fn shelf(&self) -> io::Result<UnixDatagram> {
-        let (ours, theirs) = UnixDatagram::pair()?;
-        changes::shelve(&ours, &self.all())?;
-        *self.0.shelf.lock() = Some((ours, theirs.try_clone()?));
+    /// killed, and yet we can take them back. The kernel limits how many a user has lying so, which is why it gets only the
+    /// first `ending`, and later ones.
+    pub fn shelf(&self, ending: usize) -> io::Result<UnixDatagram> {
+        let ((ours, theirs), all) = (UnixDatagram::pair()?, self.all());
+        changes::shelve(&ours, &all[..ending])?;
+        let lasting = all[ending..].iter().map(|it| it.as_fd().as_raw_fd()).collect();
+        *self.0.shelf.lock() = Some((ours, theirs.try_clone()?, lasting));
         Ok(theirs)
     }
 
     /// The keeper has them too, so a failure does not hold up the change.
     fn restock(&self) {
-        if let Some((ours, theirs)) = &*self.0.shelf.lock() {
+        if let Some((ours, theirs, lasting)) = &*self.0.shelf.lock() {
             let (all, weak) = (self.all(), self.0.weak.lock());
             let locks = all.iter().map(|it| it.as_fd()).chain(weak.iter().map(AsFd::as_fd));
-            _ = changes::shelve(ours, &Vec::from_iter(locks));
+            _ = changes::shelve(ours, &Vec::from_iter(locks.filter(|it| !lasting.contains(&it.as_raw_fd()))));
             changes::unshelve(theirs);
         }
     }

@@ -14,6 +14,7 @@ use std::{
 };
 
 use chainload_client::{Client, Lease, ModelRef, status::Server};
+use rustix::io::Errno;
 
 use super::{held::Leases, supervisor::descendants::Descendants};
 use crate::output;
@@ -81,19 +82,27 @@ impl Files {
         };
         pids.into_iter().find_map(|pid| match self.first_used_by(Path::new(&format!("/proc/{pid}"))) {
             Ok(file) => file.map(|it| format!("process {pid} has {} open or mapped", it.display())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if has_ended(&error) => None,
             Err(error) => Some(format!("process {pid} cannot be inspected: {error}")),
         })
     }
 
+    /// A thread that has ended shows nothing, even if it was the first. So this asks one that still has the memory.
     fn first_used_by(&self, process: &Path) -> io::Result<Option<PathBuf>> {
-        let descriptors = fs::read_dir(process.join("fd"))?.flatten().map(|it| it.path());
-        let opened = descriptors.chain([process.join("cwd")]);
-        let mut used =
-            Vec::from_iter(opened.filter_map(|it| Some((number_of(&it), fs::read_link(it).ok()?))));
-        // Last, since a file is mapped before it is closed.
-        used.extend(String::from_utf8_lossy(&fs::read(process.join("maps"))?).lines().filter_map(mapped));
-        Ok(used.into_iter().find(|(number, path)| self.include(*number, path)).map(|it| it.1))
+        for thread in fs::read_dir(process.join("task"))? {
+            let thread = thread?.path();
+            let opened = opened_by(&thread);
+            // Last, since a file is mapped before it is closed, and a thread that ends loses its memory first.
+            let maps = match fs::read(thread.join("maps")) {
+                Err(error) if has_ended(&error) => continue,
+                Ok(maps) if maps.is_empty() => continue,
+                maps => maps?,
+            };
+            let maps = String::from_utf8_lossy(&maps);
+            let mut used = opened?.into_iter().chain(maps.lines().filter_map(mapped));
+            return Ok(used.find(|(number, path)| self.include(*number, path)).map(|it| it.1));
+        }
+        Ok(None)
     }
 
     fn include(&self, number: Option<(u64, u64)>, path: &Path) -> bool {
@@ -104,12 +113,25 @@ impl Files {
     }
 }
 
+/// A file's device and inode, if they can be had, and its path.
+type Used = (Option<(u64, u64)>, PathBuf);
+
+fn opened_by(thread: &Path) -> io::Result<Vec<Used>> {
+    let descriptors = fs::read_dir(thread.join("fd"))?.flatten().map(|it| it.path());
+    let opened = descriptors.chain([thread.join("cwd")]);
+    Ok(opened.filter_map(|it| Some((number_of(&it), fs::read_link(it).ok()?))).collect())
+}
+
+fn has_ended(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::SRCH))
+}
+
 fn number_of(path: &Path) -> Option<(u64, u64)> {
     path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// From a line of proc_pid_maps(5).
-fn mapped(line: &str) -> Option<(Option<(u64, u64)>, PathBuf)> {
+fn mapped(line: &str) -> Option<Used> {
     let mut fields = line.split_whitespace().skip(3);
     let ((major, minor), inode) = (fields.next()?.split_once(':')?, fields.next()?.parse().ok()?);
     let device =

@@ -10,6 +10,7 @@ use std::{
     time::Instant,
 };
 
+use chainload_client::Arriving;
 use nix::{
     libc,
     sys::{
@@ -59,7 +60,7 @@ pub enum Trouble {
 
 impl Child {
     /// For the main thread. The command is killed if we are, so it never runs on with nobody watching its model.
-    pub fn spawn(command: Command, held: &Held) -> io::Result<Self> {
+    pub fn spawn(command: Command, held: &Held, arriving: &[Arriving]) -> io::Result<Self> {
         let mut taken = SigSet::all();
         JOB_CONTROL.into_iter().for_each(|signal| taken.remove(signal));
         let signals = SignalFd::with_flags(&taken, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
@@ -77,7 +78,7 @@ impl Child {
             Ok(callers_mask.thread_set_mask()?)
         };
         // SAFETY: `prepare` makes only system calls, and neither allocates nor locks.
-        let keeper = unsafe { Keeper::spawn(command, held, prepare) }?;
+        let keeper = unsafe { Keeper::spawn(command, held, arriving, prepare) }?;
         // The keeper has the leases that we have inherited.
         drop(inherited::close_all_but_leases());
         // Whoever is at the other end of a pipe sees it close when the command closes it.
@@ -168,6 +169,10 @@ impl Child {
 
     pub fn stand_in_for_keeper(&mut self, kill: impl FnOnce()) {
         self.keeper.stand_in(kill);
+    }
+
+    pub fn note_that_loads_have_ended(&self) {
+        self.keeper.note_that_loads_have_ended();
     }
 
     pub fn signal(&self, number: i32) {

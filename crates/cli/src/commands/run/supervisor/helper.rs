@@ -90,7 +90,7 @@ impl Helper {
 }
 
 impl Image {
-    pub fn new(name: &str, variable: (&str, &str)) -> io::Result<Self> {
+    pub fn new(name: &str, more: Vec<(String, String)>) -> io::Result<Self> {
         let (program, word, output) = match loader().zip(File::open(OUR_PROGRAM).ok()) {
             Some((loader, file)) => (CString::new(loader)?, Some(FOR_THE_LOADER), file.into()),
             None if Path::new(OUR_PROGRAM).exists() => {
@@ -100,9 +100,12 @@ impl Image {
             None => (rustix::param::linux_execfn().into(), None, io::pipe()?.0.into()),
         };
         // Of two with one name, the first counts.
-        let ours = [(ROLE, name), variable].map(|(name, value)| (name.into(), value.into()));
+        let ours = [(ROLE.into(), name.into())]
+            .into_iter()
+            .chain(more)
+            .map(|(name, value)| (name.into(), value.into()));
         let join = |(name, value): (OsString, OsString)| [name.into_vec(), value.into_vec()].join(&b'=');
-        let variables = Strings::of(ours.into_iter().chain(env::vars_os()).map(join))?;
+        let variables = Strings::of(ours.chain(env::vars_os()).map(join))?;
         Ok(Self { program, words: Strings::of([name].into_iter().chain(word))?, variables, output })
     }
 

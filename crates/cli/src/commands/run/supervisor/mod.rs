@@ -58,13 +58,13 @@ pub fn supervise(
     beside: Option<impl FnOnce(Descendants) + Send + 'static>,
 ) -> anyhow::Error {
     let (descendants, program) = (Descendants::from_now_on(), command.get_program().into());
-    let mut child = match Child::spawn(command, &held) {
+    let mut child = match Child::spawn(command, &held, &versions) {
         Ok(child) => child,
         Err(source) => return CannotStart { program, source }.into(),
     };
     // No sooner, or for a moment no process would have them.
     _ = title::drop_the_commands_words(words_given);
-    let (report, failures) = mpsc::channel();
+    let ((report, failures), mut keeper_follows) = (mpsc::channel(), !versions.is_empty());
     for version in versions {
         let reporter = report.clone();
         let follower = thread::Builder::new().spawn(move || {
@@ -91,6 +91,9 @@ pub fn supervise(
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);
         let is_arriving = matches!(news, Err(RecvTimeoutError::Timeout));
+        if matches!(news, Err(RecvTimeoutError::Disconnected)) && std::mem::take(&mut keeper_follows) {
+            child.note_that_loads_have_ended();
+        }
         if !is_arriving && child.has_released {
             held.release();
         }

@@ -19,6 +19,7 @@ use rustix::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
         SendFlags, recv, recvmsg, sendmsg,
     },
+    process::{Resource, Rlimit, getrlimit, setrlimit},
 };
 
 /// A change has two paths at most.
@@ -49,7 +50,12 @@ fn send(socket: &UnixDatagram, text: &[u8], locks: &[BorrowedFd]) -> io::Result<
     let mut space = vec![MaybeUninit::uninit(); cmsg_space!(ScmRights(locks.len()))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(locks));
-    Ok(sendmsg(socket, &[IoSlice::new(text)], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+    // All of a user's descriptors that are on their way count against the sender's limit, which the command must inherit.
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let sent = sendmsg(socket, &[IoSlice::new(text)], &mut control, SendFlags::NOSIGNAL).map(drop);
+    _ = setrlimit(Resource::Nofile, limit);
+    Ok(sent?)
 }
 
 pub fn end(keeper: &UnixDatagram, lease: RawFd) -> io::Result<()> {

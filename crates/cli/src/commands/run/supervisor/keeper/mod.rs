@@ -21,7 +21,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_client::CheckOrder;
+use chainload_client::{Arriving, CheckOrder};
 use nix::libc;
 use rustix::{
     event::{PollFd, PollFlags, poll},
@@ -48,6 +48,8 @@ const STATUS: u32 = 3;
 const RELEASED: u32 = 4;
 /// The gate of the lease with this descriptor is lost, so it has killed all its descendants.
 const GATE_LOST: u32 = 5;
+/// To the keeper: the weights have come, so it need not follow their loads if `run` is killed.
+const LOADS_ENDED: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Orders {
@@ -83,6 +85,7 @@ impl Keeper {
     pub unsafe fn spawn(
         mut command: Command,
         held: &Held,
+        arriving: &[Arriving],
         prepare: impl FnMut() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let leases = held.leases.all();
@@ -96,7 +99,9 @@ impl Keeper {
             changes: held.leases.keepers_end(),
             release: held.release.as_ref().map(Release::order),
         };
-        let image = Image::new(NAME, (ORDERS, &serde_json::to_string(&orders)?))?;
+        let mut variables = Arriving::variables(arriving.iter())?;
+        variables.push((ORDERS.into(), serde_json::to_string(&orders)?));
+        let image = Image::new(NAME, variables)?;
         let (line, theirs) = Line::pair()?;
         let ours = line.try_clone()?;
         let handed = orders.leases.iter().flat_map(|it| [Some(it.0), it.2]);
@@ -157,6 +162,10 @@ impl Keeper {
 
     pub fn signal_if_outside_our_group(&self, number: i32) {
         self.tell(SIGNAL_OUTSIDE, number as u32);
+    }
+
+    pub fn note_that_loads_have_ended(&self) {
+        self.tell(LOADS_ENDED, 0);
     }
 
     /// If the command has left nothing, its leases have ended when this returns.

@@ -5,10 +5,11 @@
 
 use std::{
     env, io,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
-use chainload_client::{BETWEEN_CHECKS, Error};
+use chainload_client::{Arriving, BETWEEN_CHECKS, Error};
 use nix::{
     libc,
     sys::{
@@ -24,7 +25,7 @@ use rustix::{
 };
 
 use super::{
-    GATE_LOST, ORDERS, Orders, RELEASED, Release, SIGNAL, SIGNAL_OUTSIDE, STATUS,
+    GATE_LOST, LOADS_ENDED, ORDERS, Orders, RELEASED, Release, SIGNAL, SIGNAL_OUTSIDE, STATUS,
     changes::{self, Change},
     gate::Gate,
     kept::Kept,
@@ -50,6 +51,10 @@ struct Keeping {
     /// Each [awaits an agent](Gate::awaits_an_agent).
     dead_gates: Vec<Gate>,
     release: Option<Release>,
+    /// The versions whose loads `run` is following.
+    arriving: Vec<Arriving>,
+    /// Once it has gone, a thread for each. It gives whether that load has failed.
+    followers: Vec<JoinHandle<bool>>,
     stays_from: Option<Instant>,
     has_lost_a_gate: bool,
     kill_at: Option<Instant>,
@@ -82,6 +87,8 @@ pub fn serve(line: Line) -> io::Result<()> {
         leases,
         dead_gates: Vec::new(),
         release,
+        arriving: Arriving::inherited().unwrap_or_default(),
+        followers: Vec::new(),
         stays_from: None,
         has_lost_a_gate: false,
         kill_at: None,
@@ -160,11 +167,15 @@ impl Keeping {
         match message {
             Ok((SIGNAL, number)) => self.signal(number as i32),
             Ok((SIGNAL_OUTSIDE, number)) => self.signal_if_outside_runs_group(number as i32),
+            Ok((LOADS_ENDED, _)) => self.arriving.clear(),
             Ok((_, number)) => self.tell(ECHO, number),
             Err(_) => {
                 // This fails for a command that has gained privileges, which keeps its model for as long as it lives.
                 self.signal(libc::SIGKILL);
                 (self.run, self.stays_from) = (None, Some(Instant::now() + FOR_STRAGGLERS));
+                let follow =
+                    |it: Arriving| thread::Builder::new().spawn(move || it.wait(None, |_| {}).is_err());
+                self.followers.extend(self.arriving.drain(..).flat_map(follow));
             }
         }
     }
@@ -182,6 +193,9 @@ impl Keeping {
                 verdict => is_spoilt |= verdict.is_err(),
             }
         }
+        let mut ended = self.followers.extract_if(.., |it| it.is_finished());
+        is_spoilt |= ended.any(|it| it.join().unwrap_or(false));
+        drop(ended);
         let is_due = self.kill_at.is_some_and(|it| it <= now);
         if let Some(lease) = lost.filter(|_| !self.has_lost_a_gate) {
             // With no grace, since they would spend that taking every file for absent.
