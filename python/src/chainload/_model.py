@@ -1,16 +1,18 @@
 from __future__ import annotations
 
+import os
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
 from ._early.guard import Guard
 from ._errors import BadRequest, NotLoaded, Spoilt
 from ._keeper import Keeper
 from ._lock import Lock
 from ._part import Part
-from ._ranges import Sparse, not_loaded
+from ._ranges import Sparse, apart, not_loaded
 from ._tensors import TensorPlace, as_tensor, check_version
 from ._version import Version
 
@@ -97,7 +99,15 @@ class Model(Version):
         if not 0 <= start <= end <= self.size(name):
             raise not_loaded(name, start, end)
         with self.wait_for(name).open("rb") as file:
-            return Sparse(file.fileno(), name, [(start, end)]).read(start, end)
+            found = os.fstat(file.fileno())
+            if (pages := self._mapped.get(key := (name, found.st_ino))) is None:
+                pages = self._mapped[key] = Sparse(file.fileno(), name, [(0, found.st_size)]).addresses.obj
+        return apart(memoryview(pages), start, end) if is_writable else memoryview(pages)[start:end]
+
+    @cached_property
+    def _mapped(self) -> WeakValueDictionary[tuple[str, int], Any]:
+        """A process may have only so many mappings. So each file has one, while any of its bytes are kept."""
+        return WeakValueDictionary()
 
     @cached_property
     def _names(self) -> set[str]:
@@ -149,7 +159,9 @@ class Model(Version):
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
+        state = vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
+        state.pop("_mapped", None)
+        return state
 
     def __enter__(self) -> Model:
         return self

@@ -50,18 +50,24 @@ class Sparse:
 
     def read_apart(self, start: int, end: int) -> memoryview:
         """The same bytes at addresses of their own, so that a write to them reaches no other caller."""
-        shared, skipped = self.read(start, end), start % mmap.PAGESIZE
-        pages = self.addresses[start - skipped : end]
-        try:
-            # The kernel chooses the place. One that we named would be unmapped even if the call failed.
-            address = _call("mremap", pages, len(pages), MREMAP_MAYMOVE | MREMAP_DONTUNMAP, 0)
-        except OSError:
-            # Before Linux 5.13, only a descriptor could map a file again.
-            return memoryview(bytearray(shared))
-        own = (ctypes.c_char * len(pages)).from_address(address)
-        unmap = weakref.finalize(own, _libc.munmap, ctypes.c_void_p(address), ctypes.c_size_t(len(pages)))
-        unmap.atexit = False
-        return memoryview(own).cast("B")[skipped:]
+        self.read(start, end)
+        return apart(self.addresses, start, end)
+
+
+def apart(addresses: memoryview, start: int, end: int) -> memoryview:
+    """Maps these bytes of a mapped file again."""
+    shared, skipped = addresses[start:end], start % mmap.PAGESIZE
+    pages = addresses[start - skipped : end]
+    try:
+        # The kernel chooses the place. One that we named would be unmapped even if the call failed.
+        address = _call("mremap", pages, len(pages), MREMAP_MAYMOVE | MREMAP_DONTUNMAP, 0)
+    except OSError:
+        # Before Linux 5.13, only a descriptor could map a file again.
+        return memoryview(bytearray(shared))
+    own = (ctypes.c_char * len(pages)).from_address(address)
+    unmap = weakref.finalize(own, _libc.munmap, ctypes.c_void_p(address), ctypes.c_size_t(len(pages)))
+    unmap.atexit = False
+    return memoryview(own).cast("B")[skipped:]
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:

@@ -28,6 +28,8 @@ class Version:
     """`NAME@DIGEST`."""
     _deadline: float | None = None
     """Of the whole load, on the monotonic clock. It bounds each wait that has no timeout of its own."""
+    _has_been_whole = False
+    """A path has waited for all its files. None of them can look absent again."""
 
     def __init__(self, ref: str, path: Path, socket: str, part: Part | None = None) -> None:
         self.ref = ref

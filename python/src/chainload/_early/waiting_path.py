@@ -51,6 +51,8 @@ class WaitingPath(PosixPath):
 
 
 def _wait_under(version: Version, path: Path) -> None:
+    if version._has_been_whole:
+        return
     inside = Path(os.path.relpath(path, version._folder))
     try:
         for name in [] if os.path.isfile(path) else version.names():
@@ -58,3 +60,4 @@ def _wait_under(version: Version, path: Path) -> None:
                 version.wait_for(name)
     except Error as cause:
         raise WeightsLost(str(cause)) from cause
+    version._has_been_whole |= path == version._folder
