@@ -16,11 +16,14 @@ from collections.abc import Callable
 from multiprocessing.queues import Queue
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
+from typing import TypeAlias
 
 import hop
 from middle import share_out
 
 CHUNK_BYTES = 4 << 20
+# When each began, when it ended, and its CPU-seconds.
+Results: TypeAlias = "Queue[tuple[float, float, float]]"
 
 
 def send(to: socket.socket, file: int, start: int, end: int) -> None:
@@ -48,7 +51,7 @@ def discard(source: socket.socket, size: int) -> None:
             raise EOFError
 
 
-def play(work: Callable[[], None], cores: list[int], ready: Barrier, results: Queue) -> None:
+def play(work: Callable[[], None], cores: list[int], ready: Barrier, results: Results) -> None:
     os.sched_setaffinity(0, cores)
     ready.wait()
     began, spent = time.monotonic(), time.process_time()
@@ -70,7 +73,9 @@ def measure(work: Path, cores: int, streams: int, size: int) -> tuple[float, flo
     each = size // streams // CHUNK_BYTES * CHUNK_BYTES
     (tier := work / "tiers" / "relay").mkdir()
     others, own, _ = share_out(cores)
-    ready, relays, neighbours = multiprocessing.Barrier(3 * streams), *(multiprocessing.Queue() for _ in "ab")
+    ready = multiprocessing.Barrier(3 * streams)
+    relays: Results = multiprocessing.Queue()
+    neighbours: Results = multiprocessing.Queue()
     players, sources = [], [work / "store" / str(stream) for stream in range(streams)]
     noise = os.urandom(CHUNK_BYTES)
     for source in sources:

@@ -63,7 +63,7 @@ class Case:
     flow_mbit: int = 0
     # The option of the tiers' tmpfs.
     huge: str = "within_size"
-    # So many of the costliest functions are listed, each with its CPU-milliseconds a GB. Needs perf.
+    # So many of the costliest tasks are listed, each with its CPU-milliseconds a GB. Needs perf.
     account: int = 0
 
     @classmethod

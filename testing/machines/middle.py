@@ -137,7 +137,24 @@ def steady_rate(tiers: Path, size: int, has_ended: threading.Event) -> float:
     return (marks[1][0] - marks[0][0]) / (marks[1][1] - marks[0][1])
 
 
-def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Result:
+def load_again(loaders: list[hop.Agent], work: Path, ref: str, size: int) -> str:
+    """Has the same agents evict the model and load it once more."""
+    for agent in loaders:
+        evict = [agent.binary, "evict", ref, f"--socket={agent.home}/socket"]
+        subprocess.run(evict, check=True, capture_output=True)
+    while shutil.disk_usage(work / "tiers").used > size * 1.1:
+        time.sleep(0.01)
+    middle = loaders[0]
+    began, spent, sent = time.monotonic(), middle.cpu_seconds(), middle.count("sent_bytes")
+    folders = hop.load_all(loaders, ref, HEAD_START_S)
+    rate, cost = size / 1e9 / (time.monotonic() - began), (middle.cpu_seconds() - spent) / size * 1e9
+    held = f"{middle.own_mb()} MB, {middle.status('Threads')} threads"
+    hop.compare(work, ref, folders)
+    share = (middle.count("sent_bytes") - sent) / size
+    return f"{rate:5.1f} GB/s, {cost:.2f} CPU-s/GB, {share:4.0%} sent, {held}"
+
+
+def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str, again: int) -> Result:
     middle, size = hop.Agent(binary, work, MIDDLE, case, share_out(case.cores)[MIDDLE]), case.mb * 10**6
     with contextlib.ExitStack() as stack:
         neighbours = NEIGHBOURS[kind](binary, work, case, ref, stack)
@@ -159,6 +176,8 @@ def measure(binary: str, work: Path, case: hop.Case, ref: str, kind: str) -> Res
         sent, forwarded = (middle.count(name) / size for name in ("sent_bytes", "forwarded_bytes"))
         own_mb = middle.own_mb()
         hop.compare(work, ref, folders)
+        for number in range(again):
+            print(f"{load_again(loaders, work, ref, size)}: load {number + 2}", flush=True)
     shutil.rmtree(work / "nodes")
     if case.account:
         print(hop.costliest(work / "samples", case.account, cost))
@@ -173,15 +192,14 @@ def main() -> None:
     parser.add_argument("--cores", nargs="+", type=int, default=[8], help="the middle's")
     parser.add_argument("--weights", nargs="+", choices=["bf16", "fp8", "random"], default=["bf16", "random"])
     parser.add_argument("--neighbours", nargs="+", choices=NEIGHBOURS, default=["real"])
-    parser.add_argument("--mb", type=int, default=4000, help="the run needs six times as much memory")
+    parser.add_argument("--mb", type=int, default=4000, help="the run needs up to six times as much memory")
     parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--again", type=int, default=0, help="more loads by the same agents, in each run")
     parser.add_argument("--encrypt", choices=["true", "false"], default="true")
-    parser.add_argument(
-        "--account", type=int, default=0, help="list the middle's costliest functions, by perf"
-    )
+    parser.add_argument("--account", type=int, default=0, help="list the middle's costliest tasks, by perf")
     args, work = hop.enter(parser)
-    if "cheap" in args.neighbours and (args.weights, args.encrypt) != (["random"], "true"):
-        parser.error("cheap neighbours need encryption, and --weights random")
+    if "cheap" in args.neighbours and (args.weights, args.encrypt, args.again) != (["random"], "true", 0):
+        parser.error("cheap neighbours need encryption and --weights random, and play once")
     slow_the_side_path()
     for weights in args.weights:
         case = hop.Case(weights=weights, mb=args.mb, encrypt=args.encrypt, account=args.account)
@@ -190,7 +208,7 @@ def main() -> None:
             results: dict[str, list[Result]] = {binary: [] for binary in args.binaries}
             for binary in args.binaries * args.runs:
                 load = os.getloadavg()[0]
-                results[binary].append(result := measure(binary, work, case, ref, kind))
+                results[binary].append(result := measure(binary, work, case, ref, kind, args.again))
                 print(
                     f"{result}: {weights}, {kind}, {case.cores} cores, load {load:.0f}, {binary}", flush=True
                 )
