@@ -134,13 +134,9 @@ impl Opener {
                 // The next read may have room for it, which saves a copy.
                 return Ok(());
             }
-            let cipher = match &mut self.parcel {
-                Parcel::None => &mut self.link,
-                Parcel::Open(sealed, cipher, room) => {
-                    room.take_if(|room| !room.put(sealed.len, OffTheWire(&self.buffer[self.next..end])));
-                    sealed.len += end - self.next;
-                    cipher
-                }
+            let (cipher, kept) = match &mut self.parcel {
+                Parcel::None => (&mut self.link, None),
+                Parcel::Open(sealed, cipher, room) => (cipher, Some((sealed, room))),
                 Parcel::Due(room) => {
                     let mut secret = vec![0; len];
                     self.link.open(record, &mut secret)?;
@@ -150,10 +146,18 @@ impl Opener {
                     continue;
                 }
             };
-            if len <= out.remaining() {
+            // Opening brings it into the core's own cache, from where it is quicker to keep.
+            let fits = len <= out.remaining();
+            if fits {
                 cipher.open(record, out.initialize_unfilled_to(len))?;
                 out.advance(len);
-            } else {
+            }
+            if let Some((sealed, room)) = kept {
+                room.take_if(|room| !room.put(sealed.len, OffTheWire(&self.buffer[self.next..end])));
+                sealed.len += end - self.next;
+            }
+            // Only now, since a room must hold nothing clear.
+            if !fits {
                 cipher.open_in_place(&mut self.buffer[start..end])?;
                 self.opened = start..start + len;
             }
