@@ -30,26 +30,18 @@ const MAX_CONTENT_BYTES: usize = 64 << 10;
 pub(crate) struct Stride {
     /// Nothing of a record can be read until all has come.
     record_bytes: usize,
-    /// For one system call that writes.
+    /// For one system call.
     batch_bytes: usize,
-    /// So many batches are read in one. TCP answers each read with a packet, which opens its window again.
-    batches_a_read: usize,
 }
 
 impl Stride {
     /// For links that may be slow, and connections that may be many: one that is stuck keeps a batch.
-    pub const SHORT: Self =
-        Self { record_bytes: 16 << 10, batch_bytes: MAX_CONTENT_BYTES, batches_a_read: 1 };
+    pub const SHORT: Self = Self { record_bytes: 16 << 10, batch_bytes: MAX_CONTENT_BYTES };
     /// As much as stays in a core's own cache.
-    pub const LONG: Self =
-        Self { record_bytes: MAX_CONTENT_BYTES, batch_bytes: 256 << 10, batches_a_read: 2 };
+    pub const LONG: Self = Self { record_bytes: MAX_CONTENT_BYTES, batch_bytes: 256 << 10 };
 
     /// A batch, with its headers and tags.
     fn buffer_bytes(self) -> usize {
         self.batch_bytes + 256
-    }
-
-    fn read_bytes(self) -> usize {
-        self.buffer_bytes() * self.batches_a_read
     }
 }

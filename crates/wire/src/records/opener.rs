@@ -82,7 +82,7 @@ impl Opener {
         if self.opened.is_empty() && self.unopened_bytes() == 0 {
             let mut buffer = std::mem::take(&mut self.buffer);
             (self.opened, self.next) = (0..0, 0);
-            if buffer.capacity() >= self.stride.read_bytes() {
+            if buffer.capacity() >= self.stride.buffer_bytes() {
                 buffer.clear();
                 SPARE.set(buffer);
             }
@@ -176,7 +176,7 @@ impl Opener {
         }
         self.buffer.drain(..self.next);
         (self.opened, self.next) = (0..0, 0);
-        self.buffer.reserve_exact(self.stride.read_bytes().saturating_sub(self.buffer.len()));
+        self.buffer.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.buffer.len()));
         let count = ready!(pin!(socket.read_buf(&mut self.buffer)).poll(cx))?;
         self.taken_bytes += count as u64;
         Poll::Ready(Ok(count))
