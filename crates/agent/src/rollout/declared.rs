@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -9,7 +10,7 @@ use chainload_client::{
     AnyRef, Refusal, RefusalKind,
     status::{Declaration, Rollout},
 };
-use chainload_registry::{Edit, Wishes};
+use chainload_registry::{Edit, View, Wishes};
 use futures::{StreamExt, stream};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tracing::{info, warn};
@@ -24,6 +25,10 @@ use crate::wanted::{
 const BETWEEN_LOOKS: Duration = Duration::from_secs(7);
 /// The longest-standing agents of each domain read the tags, and so does about one other, drawn afresh each time.
 const SENIOR_READERS: usize = 2;
+/// In a fleet of this many domains, that holds only for so many of each site's oldest. One in so many of the rest has a reader.
+const MANY_DOMAINS: usize = 20;
+const SENIOR_DOMAINS: usize = 8;
+const DOMAINS_FOR_A_READER: usize = 4;
 const TAGS_AT_ONCE: usize = 32;
 /// Moves share a write of the record, but do not wait for a tag that hangs.
 const BEFORE_A_WRITE: Duration = Duration::from_secs(1);
@@ -69,14 +74,13 @@ impl Rollouts {
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             looks.tick().await;
-            let members =
-                self.registry.view().borrow().as_ref().map(|it| it.members.clone()).unwrap_or_default();
-            let place = members.iter().position(|it| it.addr == self.me.addr).unwrap_or(0);
+            let is_reader =
+                self.registry.view().borrow().as_ref().is_none_or(|it| is_a_reader(self.me.addr, it));
             let wishes = self.registry.watch_wishes().borrow().clone().unwrap_or_default();
             let names = Wanted::of(&wishes).rollouts.into_iter().filter_map(|it| it.declared);
             let mut tags = BTreeSet::from_iter(names.filter(|it| is_movable(it)));
             self.agreed.lock().retain(|name, _| tags.contains(name));
-            if !is_a_reader(place, members.len()) {
+            if !is_reader {
                 tags.clear();
             }
             let mut troubles = self.follow_each(tags, &wishes).await;
@@ -142,16 +146,47 @@ impl Rollouts {
     }
 }
 
-fn is_a_reader(place: usize, members: usize) -> bool {
-    place < SENIOR_READERS || fastrand::usize(..members) == 0
+fn is_a_reader(me: SocketAddr, view: &View) -> bool {
+    let Some(place) = view.members.iter().position(|it| it.addr == me) else { return true };
+    let (me, site) = (&view.members[place], view.members[place].site());
+    let before = view.seats.iter().take_while(|it| it.domain != me.domain).filter(|it| it.site() == site);
+    if view.seats.len() >= MANY_DOMAINS && before.take(SENIOR_DOMAINS).count() == SENIOR_DOMAINS {
+        return fastrand::usize(..view.members.len() * DOMAINS_FOR_A_READER) == 0;
+    }
+    place < SENIOR_READERS || fastrand::usize(..view.members.len()) == 0
 }
 
 fn is_movable(name: &str) -> bool {
     matches!(name.parse(), Ok(AnyRef::Movable(_)))
 }
 
-#[test]
-fn the_longest_standing_agents_always_read_the_tags() {
-    let rounds = Vec::from_iter((0..1000).map(|_| (0..16).filter(|&it| is_a_reader(it, 16)).count()));
-    assert!(rounds.iter().all(|&it| it >= 2) && (2500..3300).contains(&rounds.iter().sum::<usize>()));
+#[cfg(test)]
+mod tests {
+    use chainload_registry::Peer;
+
+    use super::*;
+
+    /// In each of 1,000 rounds, among the 16 members of a rack, beside so many racks of the site `a`.
+    fn readers(site: &str, rack: u8, racks: u8) -> Vec<usize> {
+        let peer = |site, rack, node| Peer {
+            node: String::new(),
+            domain: format!("{site}/{rack}"),
+            addr: ([10, 0, rack, node], 1).into(),
+        };
+        let members = Vec::from_iter((0..16).map(|node| peer(site, rack, node)));
+        let view = View::new(members, (0..racks).map(|rack| peer("a", rack, 0)).collect());
+        (0..1000).map(|_| view.members.iter().filter(|it| is_a_reader(it.addr, &view)).count()).collect()
+    }
+
+    #[test]
+    fn the_longest_standing_agents_always_read_the_tags() {
+        for rounds in [readers("a", 7, 20), readers("a", 18, 19), readers("b", 20, 20)] {
+            assert!(rounds.iter().all(|&it| it >= 2) && (2500..3300).contains(&rounds.iter().sum::<usize>()));
+        }
+    }
+
+    #[test]
+    fn a_large_fleets_later_domains_seldom_do() {
+        assert!((120..400).contains(&readers("a", 8, 20).iter().sum::<usize>()));
+    }
 }
