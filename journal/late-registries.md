@@ -39,16 +39,25 @@ An agent now also waits 30 s from the registry's last sign of life, and 50 s in 
 | The pool goes only if no request has been answered meanwhile, and a 429's body is read | Each lost connection is a TLS handshake |
 | Rivals for the pulse come at exponentially rising rates | With even turns, each pulse drew 150 conflicts |
 
+What each request costs Kubernetes 1.34, in CPU-ms, beside 1,000 members of one domain:
+
+| get | create | heartbeat | consistent list | list from the cache | the same in protobuf |
+| --: | --: | --: | --: | --: | --: |
+| 1.7 | 2.9 | 4.2 | 22.7, and 4.7 of etcd's | 9.3 | 8.8 |
+
+So heartbeats every 3 s took 1.4 of the two cores by themselves. To join now costs about 18 ms and two handshakes, or 10 s of two cores for all.
+We guessed that protobuf would make lists ten times cheaper, and [built it](late-registries-protobuf.patch) before we had measured. It is not kept, and was never run.
+
 Not built: HTTP/2, and following only a domain's oldest members. So in one domain a cold start still sends each member every other's entry once.
 
 ## etcd
 
-Renewals are sent every 3 s from the grant on, whatever has been answered. A request that is late no longer ends the session by itself: the agent tries the cheapest read on a new connection to each member,
+Renewals are sent every 3 s from the start, whatever has been answered. A request that is late no longer ends the session by itself: the agent tries the cheapest read on a new connection to each member,
 and moves only if one of those is answered and its own still is not. So a pause of the whole etcd costs one read for each agent, where it cost a registration and three watches.
 
 A first version put the clock into the stream of renewals. The connection's task owns that stream, so dead sessions went on renewing. Three tests of expiry showed it.
 
-An etcd that is 10 s late still cannot be joined, since a lease has run out before its grant is heard of. A longer lease would keep the dead beyond promise 202.
+An agent chooses its leases' numbers, so it renews them before it has heard of their grant. Until then, an etcd that was 10 s late could not be joined. A longer lease would keep the dead beyond promise 202.
 
 ## A directory
 

@@ -1,6 +1,11 @@
 //! Showing etcd that we are alive, and making sure that the member we talk to is.
 
-use std::{convert::Infallible, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -38,10 +43,14 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub async fn grant(client: &Client) -> Result<Self, Status> {
-        let grant = |ttl_seconds| client.call::<_, Lease>(GRANT, Grant { ttl_seconds });
-        let (short, long) = tokio::try_join!(grant(MEMBER_SECONDS), grant(RECENT_SECONDS))?;
-        Ok(Self { short: short.id, long: long.id })
+    /// We choose their numbers, so that renewals need not wait for the answer to the grant.
+    pub fn draw() -> Self {
+        Self { short: fastrand::i64(1..), long: fastrand::i64(1..) }
+    }
+
+    pub async fn grant(self, client: &Client) -> Result<(), Status> {
+        let grant = |id, ttl_seconds| client.call::<_, Lease>(GRANT, Grant { ttl_seconds, id });
+        tokio::try_join!(grant(self.short, MEMBER_SECONDS), grant(self.long, RECENT_SECONDS)).map(drop)
     }
 
     pub async fn renew(self, client: &Client) -> Result<Infallible, Status> {
@@ -61,19 +70,25 @@ impl Leases {
         };
         tokio::select! {
             () = send => unreachable!("the rounds have no end"),
-            failure = Self::await_answers(client.clone(), requests) => failure,
+            failure = self.await_answers(client.clone(), requests) => failure,
         }
     }
 
+    /// A renewal may come before the grant. If that never came, or an earlier lease has run out, to register fails.
     async fn await_answers(
+        self,
         mut client: Client,
         requests: UnboundedReceiver<LeaseId>,
     ) -> Result<Infallible, Status> {
         let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
         client.patience = RENEW_EVERY + PATIENCE;
+        let mut has_lived = [false; 2];
         loop {
             let answer = client.in_time(answers.message()).await?;
-            if answer.ok_or_else(|| Status::unavailable("renewals ended"))?.ttl_seconds <= 0 {
+            let Lease { id, ttl_seconds } = answer.ok_or_else(|| Status::unavailable("renewals ended"))?;
+            if ttl_seconds > 0 {
+                has_lived[usize::from(id == self.long)] = true;
+            } else if has_lived[usize::from(id == self.long)] {
                 return Err(Status::not_found("our lease ran out"));
             }
         }
@@ -92,6 +107,7 @@ impl Leases {
 pub struct Rivals {
     pub endpoints: Vec<Endpoint>,
     pub reporter: Reporter,
+    pub has_warned: AtomicBool,
 }
 
 impl Rivals {
@@ -104,7 +120,8 @@ impl Rivals {
         if let Ok(outcome) = timeout(patience, &mut step).await {
             return outcome;
         }
-        if !self.reporter.set_stalled(true) {
+        self.reporter.set_stalled(true);
+        if !self.has_warned.swap(true, Relaxed) {
             tracing::warn!(cause = "it is late", "etcd is unavailable; keeping the peers last known");
         }
         let find_another = async {

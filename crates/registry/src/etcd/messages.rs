@@ -202,6 +202,8 @@ pub struct StepDone {
 pub struct Grant {
     #[prost(int64, tag = "1")]
     pub ttl_seconds: i64,
+    #[prost(int64, tag = "2")]
+    pub id: i64,
 }
 
 /// Asks to renew or to revoke, or for its terms.

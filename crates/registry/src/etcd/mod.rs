@@ -152,8 +152,11 @@ impl Etcd {
         let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
         let mut admitted = self.admit(&mut client).await;
-        client.rivals =
-            Some(Arc::new(Rivals { endpoints: self.endpoints().await, reporter: reporter.clone() }));
+        client.rivals = Some(Arc::new(Rivals {
+            endpoints: self.endpoints().await,
+            reporter: reporter.clone(),
+            has_warned: false.into(),
+        }));
         if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
             admitted = self.take_pulse(&client, reporter).await;
         }

@@ -53,14 +53,14 @@ impl<'a> Session<'a> {
     ) -> Result<Infallible, Status> {
         loop {
             let earlier = *etcd.leases.lock();
-            let held = match earlier {
-                Some(held) => held,
-                None => Leases::grant(client).await?,
-            };
-            *etcd.leases.lock() = Some(held);
-            reporter.answered();
+            let held = earlier.unwrap_or_else(Leases::draw);
             let mut session = Self::new(client, me, held, etcd);
             let following = async {
+                if earlier.is_none() {
+                    held.grant(client).await?;
+                    *etcd.leases.lock() = Some(held);
+                    reporter.answered();
+                }
                 let mut revision = session.register(reporter).await?;
                 tracing::info!(rank = session.rank(), "registered in etcd");
                 loop {

@@ -56,7 +56,7 @@ pub async fn run(api: &Kubernetes, mut pulses: watch::Receiver<Pulse>) -> Result
         let pulse = pulses.borrow().clone();
         let silence = SILENCE + api.connection.patience.extra() / 2;
         let wait = match pulse.revision.is_empty() {
-            true => EVERY.mul_f64(turn(1000)),
+            true => (EVERY + api.connection.patience.extra()).mul_f64(turn(1000)),
             false => silence.mul_f64(1.0 + turn(pulse.members)),
         };
         if timeout(wait, pulses.wait_for(|it| it.revision != pulse.revision)).await.is_ok() {

@@ -82,6 +82,14 @@ async fn a_blank_agent_joins_an_etcd_that_is_five_seconds_late_and_can_use_it() 
 }
 
 #[tokio::test]
+async fn a_lease_is_renewed_before_its_grant_is_heard_of() {
+    let etcd = Etcd::start().await;
+    let _a1 = join(&backend([&etcd]), "a1").await;
+    let a2 = start(&Delay::of((etcd.ip, 12379).into(), 11).await.etcd(), "a2", None);
+    assert_eq!(first_view(&a2).await, view(&["a1", "a2"], &["a1"]));
+}
+
+#[tokio::test]
 async fn a_member_keeps_its_place_and_does_not_register_again_when_etcd_becomes_late() {
     let etcd = Etcd::start().await;
     let (delay, direct) = (Delay::of((etcd.ip, 12379).into(), 0).await, backend([&etcd]));
