@@ -287,6 +287,8 @@ def test_a_users_servers_may_have_more_leases_between_them_than_each_has_descrip
         f"--reuid={user}",
         f"--regid={user}",
         "--clear-groups",
+        "--inh-caps=+dac_override",  # The binary may lie in a private folder.
+        "--ambient-caps=+dac_override",
     ]
     for _ in range(9):
         run = agent.spawn(
