@@ -25,3 +25,5 @@ The same two had a false proof, and the same two broke a promise: `sited` 950001
 **Test.** The last three of `testing/sim/tests/sim/seeds.rs`, and `stays_busy_among_far_nodes` there. Its first half and `goes_a_minute_without_a_chunk_that_others_hold` are expected to fail.
 
 **Cost.** A node that can reach no peer at all begins to read storage up to 1.6 s later.
+
+**Later.** `sited` 95000177 passes since a starving load [asks its planner](../a-deadline-and-one-way-calls.md), and its test is strict.

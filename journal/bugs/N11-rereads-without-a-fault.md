@@ -1,5 +1,5 @@
 # N11. Chunks are read twice with no fault
-Status: open
+Status: partly fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -21,6 +21,9 @@ But with it a real rack with four slow nodes that heal took 58 to 63 s in three 
 **Tried, and not kept** ([patch](../small-rules.patch), `n11`). Giving up a fetch at once only the first time for each chunk cures it too: in 60 orders the worst fell from 935 s to 60, and the copies from 1.61 to 1.12.
 But that real rack again took 59 to 62 s in three runs of six, and 44 s in the others. Without the rule it took 61 s in one of three, so the miss may not be the rule's. Those three were of an optimised build, and the machine's load was 60 to 210.
 
+**Fix,** of the wait. A fallen peer whose fetches are given up rests for a second, and twice as long each time, where it rested for a tenth (`Upstream::abort`). In 96 orders the worst took 65 s, and 1.15 copies were read.
+Giving fetches up only while storage is idle cured it too, but cost a collapsed holder's mates 2 s with chunks of 4 MiB. Asking a fallen peer for nothing while storage has work left one order of twelve at 284 s.
+
 **The first extra reads have no fix.** An agent that starts on a link 25 times slower than it recalls sees just what one sees whose link has collapsed. Promise 6 needs the second one's chunks read again, and promise 5 itself calls a twentieth a failure.
 
-**Test.** `links_that_were_swapped_for_slower_ones_between_loads_are_no_failure`, is expected to fail, for both the time and the copies. The case of parts has none.
+**Test.** `links_that_were_swapped_for_slower_ones_between_loads_are_no_failure`, holds the time in 96 orders, and is expected to fail for the copies. The case of parts has none.

@@ -24,3 +24,6 @@ No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12
 8124132, 8147286 and 8159124. They do so at bc0019a too, and end after 309, 121 and 92 s. In the last two, a planner keeps pausing for just under a second while another node accepts no calls. No cure was tried.
 
 **Seen again** at da872ac, in 1 of 23 plays of the outside check's `calm-uneven` (seed 689972): a fast node waited 63 s for a chunk that only slow nodes of other racks held, though its own rack had never read it. That was not traced.
+
+**Later.** After 40 s without a chunk, a load [asks its planner](../a-deadline-and-one-way-calls.md) for one that its domain has never read, and a node's pauses count towards its wait for the manifest.
+`lopsided` 8159124 and 20071187 failed in 14 of 24 orders each, and now in none of 60. Their tests are strict. What remains is loads that share a link too slow for a chunk a minute, and loads that storage refuses and that are slow to fail.

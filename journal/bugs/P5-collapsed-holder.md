@@ -25,3 +25,6 @@ The gauge gave up too soon ([P5a](P5a-gauge-gives-up.md)), or never began ([P5b]
 **Tried, and not kept** ([patch](../small-rules.patch), `p5`). A loader takes a nineteenth of the holder's peak for proof, in place of a thirty-eighth. Every open case still failed, even that of a holder at a 25th.
 
 **Since then.** A first load now takes its link to be like its mate's ([the journal](../receivers.md)). The case of dead mates passes, and its test is strict.
+
+**Later.** A first load [probes its own link](../evidence-about-a-link.md) against what it is getting, so the holder at a 25th passes, in 5 s, and its test is strict.
+A holder in another rack that was always slow is left by [a deadline](../a-deadline-and-one-way-calls.md). The fleet of two and the node that has only just started are where promises 5 and 6 conflict.

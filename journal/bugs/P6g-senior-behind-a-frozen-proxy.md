@@ -1,5 +1,5 @@
 # P6g. A senior behind a frozen proxy holds up its mates
-Status: open
+Status: partly fixed
 
 **Found by** a separate test of the core, by a model.
 
@@ -27,6 +27,10 @@ Two rules were then built ([patch](../uncalled-senior.patch)). With `XA`, a mate
 
 They were not kept. Two cases still pass the limit, two simulated racks read up to 1.9 copies instead of 1.5, and three such seniors still cost six. `XA` also lets chunks be read again sooner, and the sweeps were not run with it.
 
-**Test.** `a_senior_that_cannot_be_called_holds_nobody_up`, in the simulator, is expected to fail.
+**Fix.** A node that nobody has called, while a mate has tried, [loses its duties](../a-deadline-and-one-way-calls.md) after 1.5 s, and is cast out after 5. Two racks take 7.4 s.
+
+**Still open.** If every rack's senior is like that, no seat can be reached, and each rack reads a copy by itself: 17 s, against 4.5 with no fault.
+
+**Test.** `a_senior_that_cannot_be_called_holds_nobody_up`, in the simulator. `seniors_that_cannot_be_called_in_any_rack_hold_nobody_up` is expected to fail.
 On real agents, a rack of three whose senior advertised a port that never answers showed it in only 2 runs of 15.
 In four runs each, the others took 2 s if that senior was idle or loaded later, 1 to 13 s if it loaded with them, and 10 to 19 s with a second rack.

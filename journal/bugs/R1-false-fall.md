@@ -32,3 +32,7 @@ Demanding two failed self-tests cured 2 of the 4, but held loads up for 22 and 2
 The outside check also saw, once, a sound link taken for fallen just as its mate's was mended, and the rack read 1.9 copies. That was not traced.
 
 `tenth` 91000032 condemns a link at a tenth that three versions share, in 5 of 200 orders. Sparing a link whose own speed is still over a nineteenth of its peak ([patch](../small-rules.patch), `n10c`) left all five.
+
+**Later.** A loader's test of its upstream now needs [slow ballast too](../evidence-about-a-link.md). `tenth` 20007653 and 91000032 then passed 400 orders each, and their tests are strict. The others are still expected to fail.
+Messages that are held up for seconds, beside chunks that are slow for another reason than the link, still pass for a standing queue: 3 of 1,000 seeds of agents with a past.
+`pasts.rs::slow_chunks_are_no_failure_while_messages_are_held_up_too` is expected to fail, and the `aged` family leaves that pair out.

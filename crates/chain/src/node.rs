@@ -10,7 +10,7 @@ use crate::{
     health::Queue,
     member::{Lone, Member},
     plan::{DomainPlanner, FleetPlanner, Roster},
-    talk::{Follower, Lines, Proxy, Role, Standing},
+    talk::{Ballast, Follower, Lines, Proxy, Role, Standing},
     timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
@@ -139,7 +139,6 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
-        meter.peaks.link = meter.peaks.link.max(self.member.gauge.rate);
         if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
             meter.note_lent(now);
         }
@@ -377,6 +376,10 @@ impl Node {
             Event::Tick => {
                 self.member.tick(self.directory.as_deref(), self.config.budget, lines);
                 lines.tick();
+                // Other domains must be able to call a planner, and it them.
+                if self.domain.as_ref().is_some_and(|it| it.roster.is_one_way(self.config.me)) {
+                    self.aside_until = lines.now + PENALTY;
+                }
                 self.announce_standing();
                 // A read that we lend may keep its borrower unheard, and only our lines can show that our link has fallen.
                 if self.lent_at.is_some() && self.member.traffic().lending.is_some() {
@@ -491,6 +494,7 @@ impl Node {
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Downloader, message, ..) => self.member.handle_upstream(conn, message, lines),
             (Role::Probe, Some(Message::Present(_)), ..) => self.member.handle_probe_answer(conn, lines),
+            (Role::Probe, Some(Message::Ballast(_)), ..) => self.member.handle_ballast(conn, lines.now),
             (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn, lines.now),
@@ -543,6 +547,7 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Heartbeat { .. } | Message::Ping | Message::Pong | Message::Proxied(_) => {}
+            Message::WantBallast(bytes) => lines.send(conn, Message::Ballast(Ballast(bytes))),
             Message::Test(peak) if self.member.can_take_test(peak) => {}
             Message::Test(_) | Message::Ballast(_) => lines.send(conn, Message::Present(lines.standing())),
             Message::Knock(level) => {

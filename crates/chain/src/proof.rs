@@ -28,6 +28,8 @@ pub enum Cause {
     Faulty(Addr),
     /// A read of storage has run for 2 s there, at under a twentieth of what another node of its domain was getting.
     Outpaced(Addr),
+    /// A read that it makes for us is [long overdue](is_long_overdue).
+    Overdue(Addr),
     /// Every node has answered a census, and none holds the chunk.
     Dropped,
 }
@@ -59,6 +61,7 @@ impl fmt::Display for Proof {
             Cause::Silent(addr) => write!(f, "{addr} is silent"),
             Cause::Faulty(addr) => write!(f, "{addr} gives errors or wrong bytes"),
             Cause::Outpaced(addr) => write!(f, "{addr} reads storage at under a twentieth of a peer's rate"),
+            Cause::Overdue(addr) => write!(f, "a read that {addr} makes for this node is long overdue"),
             Cause::Dropped => write!(f, "no node has a copy any more"),
         }
     }

@@ -17,9 +17,9 @@ fn no_message_takes_a_long_list() {
         {
             let longer = [&bytes[..at], &LONG.1, &vec![0; LONG.0 * item_bytes], &bytes[at + 1..]].concat();
             let Ok((heard, [])) = postcard::take_from_bytes::<Message>(&longer) else { continue };
-            // A set of empty runs leaves nothing behind, and ballast is dropped as it comes.
+            // A set of empty runs leaves nothing behind.
             let kept = format!("{heard:?}").len().saturating_sub(format!("{message:?}").len());
-            assert!(kept < LONG.0 || matches!(heard, Message::Ballast(_)), "at byte {at} of {message:?}");
+            assert!(kept < LONG.0, "at byte {at} of {message:?}");
         }
     }
 }

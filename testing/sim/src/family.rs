@@ -18,6 +18,7 @@ use crate::{
     draw::{draw_long, draw_wide},
     lopsided::draw_lopsided,
     parts::draw_parts,
+    past::draw_aged,
     region::draw_region,
     run,
     sites::draw_sited,
@@ -57,12 +58,14 @@ pub enum Family {
     Bucket,
     /// Most of the above, with loads of parts that overlap, widen and narrow.
     Parts,
+    /// Churn, tenth, held or lopsided, on agents that have long been idle, were once paused, or have loaded fast and slowly.
+    Aged,
     /// Roomy, with a ring of racks so long that it has shortcuts.
     Long,
 }
 
 impl Family {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Roomy,
         Self::Crowded,
         Self::Wide,
@@ -78,6 +81,7 @@ impl Family {
         Self::Region,
         Self::Bucket,
         Self::Parts,
+        Self::Aged,
         Self::Long,
     ];
 
@@ -98,6 +102,7 @@ impl Family {
             Self::Region => draw_region(seed),
             Self::Bucket => draw_bucket(seed),
             Self::Parts => draw_parts(seed),
+            Self::Aged => draw_aged(seed),
             Self::Long => draw_long(seed),
         }
     }

@@ -19,6 +19,10 @@ pub struct Network {
     small_first: bool,
     links: Vec<Link>,
     nodes: Vec<Duplex>,
+    /// What each host does with a peer's chunk besides moving it, and whether that is slow enough to count.
+    work: Vec<(Duplex, bool)>,
+    /// From one host to another.
+    slow_paths: Vec<([HostId; 2], LinkId)>,
     uplinks: Vec<Duplex>,
     sites: Sites,
     site_links: Vec<Duplex>,
@@ -63,10 +67,15 @@ impl Network {
             links.push(link);
             links.len() - 1
         };
+        let both_ways = |&([a, b], share): &([HostId; 2], f64)| [([a, b], share), ([b, a], share)];
+        let slow_paths = fleet.slow_paths.iter().flat_map(both_ways);
+        let slow_paths = slow_paths.map(|(ends, share)| (ends, link(fleet.link * share))).collect();
         let mut duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
         Self {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
             nodes: (0..fleet.hosts()).map(|host| duplex(fleet.link_of(host))).collect(),
+            work: (0..fleet.hosts()).map(|host| (duplex(fleet.link_of(host)), false)).collect(),
+            slow_paths,
             uplinks: (0..fleet.racks.len()).map(|rack| duplex(fleet.uplink_of(rack))).collect(),
             site_links: (0..fleet.sites.count()).map(|_| duplex(fleet.sites.link)).collect(),
             sites: fleet.sites.clone(),
@@ -81,7 +90,14 @@ impl Network {
     }
 
     pub fn carry(&mut self, from: HostId, to: HostId, payload: Payload, now: Time) -> Passage {
-        let mut passage = self.queue(self.path(from, to), payload, now);
+        let mut path = self.path(from, to);
+        if matches!(payload, Payload::Chunk(_)) {
+            let ((sender, is_sender_slow), (taker, is_taker_slow)) = (self.work[from], self.work[to]);
+            path.extend(
+                is_sender_slow.then_some(sender.out).into_iter().chain(is_taker_slow.then_some(taker.inward)),
+            );
+        }
+        let mut passage = self.queue(path, payload, now);
         if matches!(payload, Payload::Chunk(_)) {
             passage.lag = self.wait(to, from, now);
         }
@@ -154,6 +170,12 @@ impl Network {
         }
     }
 
+    pub fn set_work_share(&mut self, host: HostId, share: f64, now: Time) {
+        let (Duplex { out, inward }, _) = self.work[host];
+        [out, inward].into_iter().for_each(|link| self.links[link].set_share(share, now));
+        self.work[host].1 = share < 1.0;
+    }
+
     /// Whether a packet gets through, on a connection that `dialler` opened.
     pub fn passes(&self, from: HostId, to: HostId, dialler: HostId) -> bool {
         self.passes_all_but(None, from, to, dialler)
@@ -184,6 +206,7 @@ impl Network {
 
     fn path(&self, from: HostId, to: HostId) -> Vec<LinkId> {
         let mut path = vec![self.nodes[from].out, self.nodes[to].inward];
+        path.extend(self.slow_paths.iter().filter(|(ends, _)| *ends == [from, to]).map(|&(_, link)| link));
         let (from, to) = (self.rack_of[from], self.rack_of[to]);
         if from != to {
             path.extend([self.uplinks[from].out, self.uplinks[to].inward]);

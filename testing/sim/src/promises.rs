@@ -157,7 +157,7 @@ impl World<'_> {
         let rack_of = &self.network.rack_of;
         let mut rack = (0..self.hosts.len()).filter(|&other| rack_of[other] == rack_of[host]);
         match fault {
-            Fault::Starve(_) | Fault::ClockAhead(_) | Fault::Far(_) => false,
+            Fault::Starve(_) | Fault::ClockAhead(_) | Fault::Far(_) | Fault::SlowWork(_) => false,
             Fault::Slow(share) => share <= FAILED_SHARE && has_carried(host),
             Fault::SlowStorage(share) => share <= FAILED_SHARE && self.hosts[host].read_storage_at.is_some(),
             Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
@@ -166,13 +166,18 @@ impl World<'_> {
     }
 
     /// A lent read has failed once it has taken 5 s and twenty times what its slowest link needs for it, unless the
-    /// lender's own load is in its way. That excuses a second read only of what this lender had begun for this host by then.
+    /// lender's other work is in its way. It has `waited` only since the read before it ended. That excuses a second read
+    /// only of what this lender had begun for this host by then.
     pub fn check_overdue(&mut self, (host, reader): (HostId, HostId), bytes: usize, waited: Time) {
         let fleet = &self.scenario.fleet;
         let path = [fleet.link_of(reader), fleet.link_of(host), fleet.uplink_of(fleet.rack_of(reader))];
         let usual =
-            Time::from_secs_f64(bytes as f64 / path.into_iter().fold(fleet.storage_per_node, f64::min));
-        let is_idle = || self.hosts[reader].copies.iter().all(|copy| copy.coming.is_empty());
+            Time::from_secs_f64(bytes as f64 / path.into_iter().fold(fleet.storage_per_node, f64::min))
+                + fleet.storage_latency
+                + self.network.latency(host, reader) * 2;
+        let is_idle = || {
+            self.hosts[reader].copies.iter().all(|copy| copy.coming.is_empty()) && self.borrowers(reader) <= 1
+        };
         if host != reader && waited >= Node::PROOF.max(usual * 20) && is_idle() {
             self.overdue.insert((reader, host), self.agenda.now);
         }
@@ -207,7 +212,7 @@ impl World<'_> {
             Note::Seceded { .. }
                 | Note::Starved
                 | Note::Judged { verdict: Health::Failed | Health::Quarantined | Health::Dead, .. }
-        ) || matches!(note, Note::Proven { proof, .. } if !matches!(proof.cause(), Cause::Dropped | Cause::Outpaced(_)));
+        ) || matches!(note, Note::Proven { proof, .. } if !matches!(proof.cause(), Cause::Dropped | Cause::Outpaced(_) | Cause::Overdue(_)));
         if is_proof && !self.has_failures && !self.report.false_proofs.contains(&kind) {
             self.report.false_proofs.push(kind);
         }
@@ -231,7 +236,8 @@ impl World<'_> {
         let is_unproven = last.is_some() && *proven == 0;
         *proven = proven.saturating_sub(last.is_some().into());
         self.report.rereads += u64::from(is_reread);
-        let is_excused = account.outpaced.remove(&(rack, chunk))
+        let was_outpaced = account.outpaced.remove(&(rack, chunk));
+        let is_excused = was_outpaced
             || self.has_failures
             || last.is_some_and(|(first, borrower, at)| self.overdue.get(&(first, borrower)) >= Some(&at));
         if let Some((first, borrower, at)) = last.filter(|_| is_reread && !is_excused) {
@@ -245,9 +251,9 @@ impl World<'_> {
             );
             self.violate("promise 5", detail);
         }
-        if is_unproven && !is_excused {
+        if is_unproven && !self.has_failures && !was_outpaced {
             let detail =
-                format!("host {reader} read dropped chunk {chunk} of model {model}, and no proof was logged");
+                format!("host {reader} read chunk {chunk} of model {model} again, and no proof was logged");
             self.violate("logging proofs", detail);
         }
     }

@@ -21,6 +21,8 @@ pub struct Scenario {
     /// Loads start early, for an engine that takes so many bytes a second, in order. Only without [`Memory`].
     pub ingest: Option<f64>,
     pub script: Vec<(When, Step)>,
+    /// Until then, agents only acquire a past. Its faults excuse nothing later, and no step waits for its progress.
+    pub begins: Time,
     /// A host that can reach storage never goes this long without a chunk.
     pub starved: Time,
 }
@@ -36,6 +38,8 @@ pub struct Fleet {
     pub node_speeds: Vec<f64>,
     /// The same by rack, of `uplink`.
     pub uplink_speeds: Vec<f64>,
+    /// Pairs of hosts, and the share of `link` that the path between them has had from the start.
+    pub slow_paths: Vec<([HostId; 2], f64)>,
     /// How long a packet can wait in a link's buffer.
     pub queue: Time,
     /// That buffer holds at least so many bytes, however short its time.
@@ -148,6 +152,9 @@ pub enum Fault {
     SlowUplink(f64),
     /// The same for its way to storage alone.
     SlowStorage(f64),
+    /// The host sends and takes peers' chunks at this share of its link's rate, as under a cap, with a slow disk or with
+    /// small files. Its link is as good as ever, so that is no failure.
+    SlowWork(f64),
     /// The host moves this much further from every other, one way. That is no failure.
     Far(Time),
     Freeze,
@@ -166,6 +173,8 @@ pub enum Fault {
     /// Sends wrong bytes for this share of chunks.
     Corrupt(f64),
     NoStorage,
+    /// The same, but a read fails only after 30 s, as at a web server that takes requests and answers none.
+    HungStorage,
     /// This share of storage reads fail.
     StorageErrors(f64),
     /// Every storage read of this chunk fails, after the store's usual latency.
@@ -215,6 +224,7 @@ impl Scenario {
             coded_size: 1.0,
             ingest: None,
             script: Vec::new(),
+            begins: Time::ZERO,
             starved: Time::from_secs(60),
         }
     }
@@ -261,6 +271,7 @@ impl Fleet {
             uplink: 25e9 / scale,
             node_speeds: Vec::new(),
             uplink_speeds: Vec::new(),
+            slow_paths: Vec::new(),
             queue: Time::from_millis(100),
             buffer_bytes: crate::link::BUFFER_BYTES,
             small_first: true,

@@ -47,7 +47,7 @@ impl Backstop {
 
     /// The manifest took so long through our own jammed link. The load has waited that long already.
     pub fn handle_late_manifest(&mut self, took: Time) {
-        self.hunger += took.min(STUCK * 2);
+        self.hunger += took.min(STUCK * 3);
     }
 
     /// A failure is proven, so promise 5 gives no reason to wait.

@@ -1,61 +1,53 @@
-//! Finding out what our own link can do, when an agent's first load crawls.
+//! Finding out that our own link is not the limit, when an agent's first load crawls.
 //!
-//! With no peak rate of our own, a holder that has fallen looks just like a link of ours that was always slow. So we send
-//! some third node ballast, twice as much each time, for as long as it goes quickly. A slow link stops that at once.
+//! With no peak rate of our own, a holder that has fallen looks just like a link of ours that was always slow. So we
+//! [probe](Probe) the way from some third node. Ballast that outruns the holder's chunks clears our end.
 
 use crate::{
-    Addr, Time, ms,
-    talk::{ConnId, Lines, Message, Role},
-    timing::{PROOF, QUEUE},
+    Addr, Time,
+    health::Probe,
+    talk::{ConnId, Lines},
+    timing::{PENALTY, PROOF},
 };
 
-const FIRST_BYTES: usize = 16 << 10;
-/// With those before it, more than a slow link's shaper lets through in a burst.
-const LAST_BYTES: usize = 1 << 20;
 /// So many nodes are tried in a row. They may all have been busy, so more follow after a rest, which doubles.
 const TRIES: usize = 3;
-/// For the call, and then for each piece.
-const PATIENCE: [Time; 2] = [ms(500), QUEUE.saturating_mul(2)];
 
 #[derive(Default)]
 pub struct Gauge {
-    /// The line, and when we last sent how many bytes on it.
-    line: Option<(ConnId, Time, usize)>,
+    probe: Option<Probe>,
     tries: usize,
     rests_until: Time,
-    /// Bytes a second that our link has carried.
-    pub rate: u64,
+    /// Bytes a second of ballast, and until when they count.
+    shown: (f64, Time),
 }
 
 impl Gauge {
-    pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
-        let Some((_, sent, bytes)) = self.line.take_if(|(line, ..)| *line == conn) else { return };
-        if bytes == LAST_BYTES {
-            // Half, so that a shaper cannot flatter it much.
-            self.rate = (bytes as f64 / (lines.now - sent).max(ms(1)).as_secs_f64() / 2.0) as u64;
-            return lines.close(conn);
-        }
-        let bytes = (bytes * 2).max(FIRST_BYTES);
-        lines.send(conn, Message::Ballast(vec![0; bytes]));
-        self.line = Some((conn, lines.now, bytes));
+    pub fn handle_ballast(&mut self, conn: ConnId, now: Time) {
+        self.probe.iter_mut().for_each(|probe| probe.handle_ballast(conn, now));
     }
 
-    /// `others` is empty unless a fetch crawls from a mate that has carried far more than we have.
-    pub fn tick(&mut self, others: impl Iterator<Item = Addr> + Clone, lines: &mut Lines) {
-        let is_late = |&mut (_, sent, bytes): &mut _| lines.waited(sent) > PATIENCE[usize::from(bytes > 0)];
-        if let Some((conn, ..)) = self.line.take_if(is_late) {
-            lines.close(conn);
+    /// Bytes a second that our link has lately had room for.
+    pub fn rate(&self, now: Time) -> f64 {
+        if now < self.shown.1 { self.shown.0 } else { 0.0 }
+    }
+
+    /// `others` is empty unless so many bytes a second are `coming` from a mate that has carried far more than we have.
+    pub fn tick(&mut self, others: impl Iterator<Item = Addr> + Clone, coming: f64, lines: &mut Lines) {
+        if let Some(probe) = self.probe.take_if(|probe| probe.outruns(coming) || probe.has_had_time(lines)) {
+            self.shown = (probe.rate(), lines.now + if probe.outruns(coming) { PENALTY } else { Time::ZERO });
+            probe.hang_up(lines);
         }
-        if self.line.is_none()
-            && self.rate == 0
-            && self.rests_until <= lines.now
+        if self.probe.is_none()
+            && self.shown.1.max(self.rests_until) <= lines.now
             && let Some(other) = others.cycle().nth(self.tries % 64)
         {
-            self.line = Some((lines.open(Role::Probe, other, Message::Ballast(Vec::new())), lines.now, 0));
+            self.probe = Some(Probe::call(other, lines));
             self.tries += 1;
             if self.tries >= TRIES {
                 self.rests_until = lines.now + PROOF * (1 << (self.tries - TRIES).min(6));
             }
         }
+        self.probe.iter_mut().for_each(|probe| probe.tick(coming, lines));
     }
 }

@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use super::{Lone, depth::Depth, read_meter, runs};
 use crate::{
-    Action, Addr, Failure, Outcome, Source, Time, Traffic,
+    Action, Addr, Cause, Failure, Note, Outcome, Proof, Source, Time, Traffic,
     health::Backoff,
     ms,
     proof::is_long_overdue,
@@ -32,6 +32,9 @@ const READ_BYTES: f64 = (4 << 20) as f64;
 /// Only our own reads go beyond this, and only to make up for the store's delay. A lender holds each in its own memory.
 const USUAL_MAX_READS: usize = 64;
 
+/// The witness to how long a lender has kept us waiting.
+pub struct Recall(());
+
 pub struct Head {
     permit: Permit,
     /// Ours to read, and not yet begun.
@@ -55,6 +58,8 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// When our own storage last gave us a chunk.
     read_at: Option<Time>,
+    /// The bytes that have ever come from any storage to this node, and since when.
+    read_bytes: (u64, Time),
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
     /// Our link has fallen, so we borrow nothing that we can read ourselves.
@@ -125,6 +130,7 @@ impl Default for Head {
             is_resting: false,
             checked: None,
             read_at: None,
+            read_bytes: Default::default(),
             backlogged: None,
             lone: Lone::default(),
         }
@@ -315,6 +321,11 @@ impl Head {
         self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + time)
     }
 
+    /// Whether our own reads have brought no byte for long.
+    pub fn is_hung(&self, lines: &Lines) -> bool {
+        !self.own_reads().0.is_empty() && lines.waited(self.read_bytes.1) > PROOF
+    }
+
     /// Whether a lender that has not failed us is taking its time over a read.
     pub fn is_borrowing(&self, now: Time) -> bool {
         self.sound_lenders().filter_map(|it| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
@@ -345,6 +356,8 @@ impl Head {
         lines: &mut Lines,
     ) -> u32 {
         let (now, must_borrow) = (lines.now, !self.may_use(Source::Storage, false));
+        // Reads that bring nothing are left to fail, but take up none of our link meanwhile.
+        let is_hung = self.is_hung(lines);
         let use_lenders = use_lenders && (must_borrow || !self.has_fallen);
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         self.is_resting &= !self.must_check() && self.windows().any(|window| !window.is_empty());
@@ -368,7 +381,7 @@ impl Head {
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
             // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
-            let spoilt = if must_borrow { self.own_reads().0.bytes() } else { 0.0 };
+            let spoilt = if must_borrow || is_hung { self.own_reads().0.bytes() } else { 0.0 };
             let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
             let has_time = traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64();
             // A window that opened while storage was crowded keeps its own queue, so only a lender can show that more is to be had.
@@ -385,7 +398,8 @@ impl Head {
                 && self.windows().all(|it| it.fastest().is_none())
                 && self.channels.values().filter(|it| it.backoff.failures() > 0).count() < LENDERS_IN_TURN;
             let own = self.own_reads().0;
-            let may_be_narrow = self.own_failures() == 0 && (!own.is_empty() || !self.doubted.is_empty());
+            let may_be_narrow =
+                self.own_failures() == 0 && !is_hung && (!own.is_empty() || !self.doubted.is_empty());
             let use_lenders =
                 use_lenders && (!(is_untried && may_be_narrow) || self.windows().all(Window::is_empty));
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
@@ -466,6 +480,9 @@ impl Head {
 
     /// Makes up for a delay that is none of our making, or finds out whether there is one.
     pub fn contest(&mut self, traffic: &Traffic, lines: &Lines) {
+        if self.read_bytes.0 != traffic.read_bytes || self.own_reads().0.is_empty() {
+            self.read_bytes = (traffic.read_bytes, lines.now);
+        }
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
         let own = &mut self.channels.entry(Source::Storage).or_default().window;
         own.set_contest(Contest::for_storage(traffic).filter(|_| !lines.is_lagging()));
@@ -485,7 +502,9 @@ impl Head {
             let waited = lines.waited(channel.depth.due_since(asked));
             let is_overdue = self.permit.heads > 0
                 && channel.usual().is_some_and(|it| is_long_overdue(waited, it.max(ours)));
-            if is_overdue || (waited > STALL && lines.known_failure(lender, asked).is_some()) {
+            let overdue = is_overdue.then(|| Proof::new(Recall(()), Cause::Overdue(lender)));
+            if let Some(proof) = lines.known_failure(lender, asked).filter(|_| waited > STALL).or(overdue) {
+                lines.note(Note::Proven { proof, chunks: Some(channel.window.len() as u64) });
                 channel.was_overdue = true;
                 lines.act(Action::Abort(source));
             }
@@ -579,8 +598,16 @@ impl Head {
                     && self.permit.lenders.contains(&addr)
                     && (!(was_overdue || is_outpaced) || self.needs_lenders())
             }
-            _ => !self.only_borrows && !is_outpaced,
+            _ => !self.only_borrows && !is_outpaced && !self.is_relieved(),
         }
+    }
+
+    /// Whether our own storage takes long to fail, and a lender delivers. Each further try would keep a chunk from that one.
+    fn is_relieved(&self) -> bool {
+        let own = &self.channels[&Source::Storage];
+        own.backoff.failures() > 0
+            && own.window.latest() > Some(PROOF)
+            && self.sound_lenders().any(|it| it.window.fastest().is_some())
     }
 
     /// Our own link if it has room, else the least busy lender while our link can take more.

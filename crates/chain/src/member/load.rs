@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
-use super::{backstop::Backstop, head::Head};
+use super::{backstop::Backstop, deadline::Deadline, head::Head};
 use crate::{
     Addr, Budget, Failure, Note, Outcome, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
-    talk::{Lines, LinkStats, Plan},
+    talk::{Lines, LinkStats, Message, Plan},
     timing::{BEAT, DEAD, IDLE_BEAT, PROOF, STALL, STUCK},
     transfer::{Downloader, Needs, QUICKER, Upstream, Window},
 };
@@ -39,6 +39,7 @@ pub struct Load {
     is_condemned: bool,
     pub stall_detector: StallDetector,
     pub backstop: Backstop,
+    pub deadline: Deadline,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
     budget: Option<Budget>,
@@ -57,6 +58,7 @@ impl Load {
             is_condemned: false,
             stall_detector,
             backstop: Backstop::new(now),
+            deadline: Deadline::new(now),
             ceiling: None,
             budget: None,
             paid_until: Time::ZERO,
@@ -76,7 +78,7 @@ impl Load {
             if !self.needs.have.is_empty() {
                 self.downloader.handle_setback(lines.now);
             }
-            self.backstop = Backstop::new(lines.now);
+            (self.backstop, self.deadline) = (Backstop::new(lines.now), Deadline::new(lines.now));
         }
         self.stop(lines);
         self.downloader.review(&self.needs);
@@ -189,6 +191,7 @@ impl Load {
         }
         self.backstop.handle_fetched(chunk, *outcome == Outcome::Landed, lines.now);
         if *outcome == Outcome::Landed {
+            self.deadline.handle_landed(Some(source), lines);
             self.land(chunk, lines);
         } else if self.needs.lacks(chunk) {
             self.needs.wanted.insert(chunk);
@@ -270,7 +273,7 @@ impl Load {
         let is_own_link =
             traffic.is_trickling && traffic.inflow.is_some() && !self.head.own_reads().0.is_empty();
         if is_own_link || self.head.only_borrows || self.head.own_failures() > 0 {
-            self.downloader.stop_shunning();
+            self.downloader.stop_shunning(lines);
             self.backstop.stand_down();
         } else if !traffic.has_seen_jam
             && let Some(proof) = self.downloader.shun_collapsed(lines)
@@ -294,6 +297,36 @@ impl Load {
         if sources > 1 {
             self.ceiling = Some(traffic.speed);
         }
+    }
+
+    /// What to ask the planner for, once the load has waited too long. Due every tick.
+    ///
+    /// That is one chunk, and more only while our own storage proves much quicker than waiting. So a narrow uplink, which
+    /// storage is behind too, costs one read.
+    pub fn poll_deadline(&mut self, traffic: &Traffic, lines: &Lines) -> Option<Message> {
+        let (holder, now) = (self.downloader.slow_import(&self.needs, traffic, lines), lines.now);
+        self.deadline.tick(holder.is_some(), now);
+        let (reads, granted) = self.head.own_reads();
+        // Under a cap, only the fleet planner's grants are paid for.
+        let is_capped = self.budget.is_some_and(|it| it.bytes_per_second.is_some());
+        (self.is_running && !is_capped && granted.is_disjoint(&self.needs.wanted) && self.head.can_read(now))
+            .then_some(())?;
+        let (speed, has_read) = (reads.speed(now), reads.fastest().is_some());
+        let chunks = match holder.filter(|_| self.deadline.is_held_up(lines)) {
+            Some(holder) => {
+                let peers: f64 = self.downloader.windows().map(|window| window.speed(now)).sum();
+                let is_quicker = speed > peers * f64::from(QUICKER)
+                    && reads.lateness(now) * QUICKER < holder.window.lateness(now);
+                (is_quicker || (!has_read && reads.is_empty())).then_some(())?;
+                holder.ready.iter().chain(holder.window.chunks().map(|it| it.0)).collect()
+            }
+            None if self.deadline.is_starved(lines) && !self.is_fetching() => self.needs.wanted.clone(),
+            None => return None,
+        };
+        let chunks = chunks.without(granted).without(&self.needs.restoring);
+        let count = self.needs.chunks_in(BEAT * 2, speed).max(1.0) as u32;
+        (!chunks.is_empty() && self.deadline.poll_ask(has_read, now))
+            .then_some(Message::Overdue(chunks, count))
     }
 
     /// Adds what a loader knows to the agent's own link stats.
@@ -376,7 +409,8 @@ impl Load {
             other => other,
         };
         // A link that has moved away has the same round trips as a full one, and TCP may get as little through it.
-        let unbroken = traffic.steady_inflow.filter(|_| !traffic.has_paused);
+        let unbroken =
+            traffic.steady_inflow.filter(|_| !traffic.has_paused && !self.downloader.is_any_cleared(traffic));
         let (through, rate) = match source {
             Source::Peer(peer) => (peer, unbroken),
             Source::Storage => (lines.me, None),

@@ -84,9 +84,14 @@ impl ManifestFetcher {
         self.began + LONGEST < now
     }
 
-    /// Of our own storage.
-    pub fn failures(&self) -> u32 {
-        self.failures
+    /// An agent that keeps pausing has little time awake, and must not spend it all on peers.
+    pub fn handle_stop(&mut self, length: Time) {
+        self.deadline = self.deadline.saturating_sub(length.min(PATIENCE / 2));
+    }
+
+    /// Of our own storage. A read that may be hanging counts, so that idle nodes are asked long before it times out.
+    pub fn failures(&self, now: Time) -> u32 {
+        self.failures.max((self.is_reading && self.read_at + PATIENCE * 2 < now).into())
     }
 
     pub fn handle_failed(&mut self, source: Source, is_permanent: bool, now: Time) {

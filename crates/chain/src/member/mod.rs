@@ -3,6 +3,7 @@
 mod backstop;
 mod blame;
 mod canvass;
+mod deadline;
 mod depth;
 mod gauge;
 mod head;
@@ -17,6 +18,7 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
+pub use self::head::Recall;
 pub use self::lone::Lone;
 use self::{
     blame::OwnBlame,
@@ -80,7 +82,7 @@ pub struct Member {
     complaints: Complaints,
     read_meter: ReadMeter,
     self_test: SelfTest,
-    pub gauge: Gauge,
+    gauge: Gauge,
     pub canvass: Canvass,
     pub former_mates: Vec<Addr>,
 }
@@ -220,7 +222,11 @@ impl Member {
             (load.needs.part, self.blame) = (part, None);
             self.canvass.handle_new_part(lines.now);
         }
+        let was_running = load.is_running;
         load.restock(have, want == Want::Chunks, lines);
+        if load.is_running && !was_running && self.gained_at.is_none() {
+            load.deadline.handle_lost_time(self.manifest_took);
+        }
         load.follow(&self.plan, lines);
         self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
     }
@@ -269,6 +275,7 @@ impl Member {
     pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
         if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
             load.backstop.handle_fetched(chunk, true, lines.now);
+            load.deadline.handle_landed(None, lines);
             load.land(chunk, lines);
             self.announce(chunk);
         }
@@ -299,12 +306,16 @@ impl Member {
 
     pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
+        if length >= IDLE_BEAT {
+            self.manifest_fetcher.handle_stop(length);
+        }
         if let Some(load) = &mut self.load {
             // A shorter one is no failure, so it must not be a reason to go alone and read again.
             if length >= IDLE_BEAT {
                 load.stall_detector.handle_stop();
             }
             load.backstop.handle_stop(length);
+            load.deadline.handle_lost_time(length);
             load.downloader.handle_setback(now);
         }
     }
@@ -359,7 +370,11 @@ impl Member {
 
     pub fn handle_probe_answer(&mut self, conn: ConnId, lines: &mut Lines) {
         self.self_test.handle_answer(conn, lines);
-        self.gauge.handle_answer(conn, lines);
+    }
+
+    pub fn handle_ballast(&mut self, conn: ConnId, now: Time) {
+        self.gauge.handle_ballast(conn, now);
+        self.load.iter_mut().for_each(|load| load.downloader.handle_ballast(conn, now));
     }
 
     pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
@@ -395,7 +410,11 @@ impl Member {
             self.load.as_ref().and_then(|load| load.downloader.crawling_mate(&self.traffic, lines.now));
         let (known, me) = (directory.filter(|_| holder.is_some()), lines.me);
         let others = known.into_iter().flat_map(|it| it.members.iter().chain(&it.seats)).copied();
-        self.gauge.tick(others.filter(|&addr| addr != me && Some(addr) != holder), lines);
+        self.gauge.tick(
+            others.filter(|&addr| addr != me && Some(addr) != holder),
+            self.traffic.inflow.unwrap_or(0.0),
+            lines,
+        );
         if self.want == Want::Manifest {
             self.manifest_fetcher.tick(directory.is_some(), lines);
         }
@@ -424,7 +443,12 @@ impl Member {
         if self.traffic.is_jammed && load.is_running && self.gained_at.is_none() {
             load.backstop.handle_late_manifest(mem::take(&mut self.manifest_took));
         }
+        load.downloader.gauged = self.gauge.rate(lines.now);
         load.tick(&self.traffic, budget, lines.now < self.waits_until, lines);
+        if let Some(ask) = load.poll_deadline(&self.traffic, lines).filter(|_| self.waits_until <= lines.now)
+        {
+            self.follower.send(ask, lines);
+        }
         if let Some(crawl) = self.complaints.poll(load.crawl(&self.traffic, lines)) {
             load.downloader.complain(crawl, lines);
         }
@@ -736,12 +760,14 @@ impl Member {
             was_fed: self.follower.state().was_fed,
             lost_planner: self.follower.lost_planner(),
             storage_failures: match self.want {
-                Want::Manifest => self.manifest_fetcher.failures(),
-                _ => running.map_or(0, |load| load.head.own_failures()),
+                Want::Manifest => self.manifest_fetcher.failures(lines.now),
+                _ => running.map_or(0, |load| load.head.own_failures().max(load.head.is_hung(lines).into())),
             }
             .max(u32::from(is_doubted)),
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_reading, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
+            one_way: load.and_then(|_| lines.one_way()),
+            unanswered: running.and_then(|load| load.downloader.unanswered_mate(lines)),
             cut_off: self.cut_off_until.map(|(_, proof)| proof),
             detour: running.and_then(|load| self.follower.detour(load.stall_detector.progressed(), lines)),
             ..FollowerState::default()

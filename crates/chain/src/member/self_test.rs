@@ -8,7 +8,7 @@ use crate::{
     Addr, Time, Traffic,
     health::FALLEN,
     lot, ms,
-    talk::{ConnId, Lines, Message, Role},
+    talk::{Ballast, ConnId, Lines, Message, Role},
     timing::{BEAT, PROOF},
 };
 
@@ -75,7 +75,7 @@ impl SelfTest {
 
     fn send_piece(&mut self, conn: ConnId, lines: &mut Lines) {
         self.pieces_sent += 1;
-        lines.send(conn, Message::Ballast(vec![0; self.piece_bytes]));
+        lines.send(conn, Message::Ballast(Ballast(self.piece_bytes as u32)));
     }
 
     fn end(&mut self, lines: &mut Lines) {

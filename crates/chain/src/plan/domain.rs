@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Addr, Directory, Level, Part, Proof, Source, Time, Want,
     health::Crawl,
+    lot,
     talk::{Command, ConnId, Exit, Follower, FollowerState, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
 };
@@ -83,6 +84,9 @@ impl DomainPlanner {
             return if mem::take(&mut self.owes_sizes) {
                 self.follower.send(message, lines)
             };
+        }
+        if let Message::Overdue(chunks, count) = &message {
+            return self.grant_overdue(conn, chunks, *count, lines);
         }
         let mut has_returned = false;
         if let Message::Report(report) = &message {
@@ -394,14 +398,30 @@ impl DomainPlanner {
 
     /// A read for another domain is this domain's one read of that chunk, so it comes out of the same account.
     fn grant_errands(&mut self, asked: &ChunkSet, lines: &Lines) -> ChunkSet {
-        let is_known = self.roster.is_whole(lines);
-        let grants = &mut self.roster.grants;
-        let mut free =
-            if is_known { asked.without(&grants.account.read(asked)) } else { ChunkSet::default() };
-        free.remove_all(&grants.granted());
-        free.remove_all(&grants.forgone());
-        grants.account.handle_used(&free);
+        let free = self.never_read(asked, lines);
+        self.roster.grants.account.handle_used(&free);
         free
+    }
+
+    /// Chunks are drawn by lot, so that domains which wait together read different ones.
+    fn grant_overdue(&mut self, conn: ConnId, asked: &ChunkSet, count: u32, lines: &mut Lines) {
+        let Some(member) = self.roster.present().find(|it| it.conn == conn).map(|it| it.addr) else { return };
+        let mut free = self.never_read(asked, lines).without(&self.roster.held);
+        if let Some(first) = free.select((lot(member, free.len()) % free.len().max(1)) as u32) {
+            free.remove_range(0..first);
+            let chunks = free.take_first(count as usize);
+            self.roster.grants.give(member, &chunks);
+            self.roster.command(member, Command::Grant(chunks), lines);
+        }
+    }
+
+    /// Those of `chunks` that the domain is known neither to have read nor to be reading.
+    fn never_read(&self, chunks: &ChunkSet, lines: &Lines) -> ChunkSet {
+        if !self.roster.is_whole(lines) {
+            return ChunkSet::default();
+        }
+        let grants = &self.roster.grants;
+        chunks.without(&grants.account.read(chunks)).without(&grants.granted()).without(&grants.forgone())
     }
 
     /// The fleet planner hears only of chunks that it granted us, and of our having a whole part.

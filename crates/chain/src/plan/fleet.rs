@@ -351,7 +351,7 @@ impl FleetPlanner {
         // A part may have no head, or no lender, until the others have been read.
         let is_taking_turns =
             self.has_parts() && self.can_anyone_read() && !self.roster.grants.granted().is_empty();
-        let must_wait = is_taking_turns || awaits_share || (is_reading && blames().any(|blame| blame.by_any));
+        let must_wait = is_taking_turns || awaits_share || is_reading;
         if must_wait && self.reassured + IDLE_BEAT <= lines.now {
             self.reassured = lines.now;
             self.roster.tell_all(&Message::Command(Command::Wait), lines);

@@ -173,6 +173,8 @@ impl DomainPlanner {
             storage_failures: self.storage_failures(),
             blame: self.blame(),
             accused,
+            one_way: None,
+            unanswered: None,
             cut_off: None,
             detour: loaders().next().and_then(|_| self.follower.detour(self.grew, lines)),
             slow: self

@@ -8,3 +8,4 @@ impl Witness for crate::transfer::Fetches {}
 impl Witness for crate::plan::Verdict {}
 impl Witness for crate::plan::Census {}
 impl Witness for crate::plan::Lapse {}
+impl Witness for crate::member::Recall {}

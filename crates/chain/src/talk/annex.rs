@@ -1,4 +1,4 @@
-//! On the wire, what a message says of parts, disks, overload and a change of planner goes ahead of it in an annex.
+//! On the wire, what a message says of parts, disks, overload, failed calls and a change of planner goes ahead of it in an annex.
 //! Most loads send none, and so pay nothing.
 
 use std::{collections::BTreeMap, fmt, mem::swap};
@@ -8,7 +8,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use super::{Command, Exit, FollowerState, Message, Way, bounds};
+use super::{Command, Exit, FollowerState, Message, OneWay, Way, bounds};
 use crate::{Addr, Part};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Annex {
     turn: u16,
     lost_planner: Option<Addr>,
     fed_by: Option<Addr>,
+    one_way: Option<OneWay>,
+    unanswered: Option<Addr>,
     was_fed: bool,
     is_on_disk: bool,
     /// That a reporter is short of CPU, or that what a permit reads has far to go.
@@ -32,8 +34,12 @@ pub struct Annex {
 
 impl Annex {
     fn is_needed(message: &Message) -> bool {
-        let by_state =
-            |it: &FollowerState| it.is_on_disk || it.was_fed || it.lost_planner.or(it.fed_by).is_some();
+        let by_state = |it: &FollowerState| {
+            it.is_on_disk
+                || it.was_fed
+                || it.one_way.is_some()
+                || it.lost_planner.or(it.fed_by).or(it.unanswered).is_some()
+        };
         message.parts().next().is_some()
             || match message {
                 Message::Join { state, .. } => by_state(state),
@@ -78,6 +84,8 @@ impl Annex {
             swap(&mut state.classes, &mut self.classes);
             swap(&mut state.lost_planner, &mut self.lost_planner);
             swap(&mut state.fed_by, &mut self.fed_by);
+            swap(&mut state.one_way, &mut self.one_way);
+            swap(&mut state.unanswered, &mut self.unanswered);
             swap(&mut state.was_fed, &mut self.was_fed);
             swap(&mut state.is_on_disk, &mut self.is_on_disk);
         }

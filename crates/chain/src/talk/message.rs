@@ -55,7 +55,7 @@ pub enum Message {
         is_senior: bool,
     },
     /// A link that has fallen is slow to carry it.
-    Ballast(Vec<u8>),
+    Ballast(super::Ballast),
     /// Answers any of those. A candidate also says it after a summons, and whenever its standing changes.
     Present(Standing),
 
@@ -109,6 +109,10 @@ pub enum Message {
     Reaches(Addr),
     /// Whether most of its domain follows this planner. That goes ahead of its first answer, and follows each change.
     Incumbent(bool),
+    /// Answered with so many bytes of ballast.
+    WantBallast(u32),
+    /// From a member that has waited too long: it would read up to so many of these. Answered by a grant, or not at all.
+    Overdue(ChunkSet, u32),
 
     /// Only on the wire, ahead of another message.
     Annex(Box<Annex>),
@@ -125,6 +129,7 @@ impl Message {
             ),
             Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
             Self::Subscribe { have: chunks, .. }
+            | Self::Overdue(chunks, _)
             | Self::Offer(Offer { chunks, .. })
             | Self::Outbound(chunks)
             | Self::Command(
@@ -246,6 +251,11 @@ pub struct FollowerState {
     /// Upstreams that stay unreachable or send garbage.
     #[serde(with = "bounds::addrs")]
     pub accused: Vec<Addr>,
+    #[serde(skip)]
+    pub one_way: Option<super::OneWay>,
+    /// A mate that it is to fetch from, and that has yet to answer a call.
+    #[serde(skip)]
+    pub unanswered: Option<Addr>,
     /// Why it gets nothing from other domains.
     pub cut_off: Option<Proof>,
     /// Why it does not follow a more senior planner, whom the others may.

@@ -1,6 +1,7 @@
 //! Conversations between nodes: what they say, the lines they say it on, and finding a planner.
 
 mod annex;
+mod ballast;
 mod bounds;
 mod election;
 mod follower;
@@ -10,9 +11,10 @@ mod proxy;
 mod roll;
 mod sizes;
 
+pub use ballast::Ballast;
 pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
-pub use lines::{Hearing, Lines, Role};
+pub use lines::{Hearing, LATE_CALL, Lines, OneWay, Role};
 pub use message::{
     AtMost, Blame, Command, ConnId, Exit, Feed, FollowerState, Lack, LinkStats, Message, Offer, Permit, Plan,
     ReadRate, Report, Route, Standing, Way,

@@ -33,6 +33,8 @@ pub struct Downloader {
     has_news: bool,
     /// Our storage is blamed, so what no domain has yet may be for a mate to read.
     pub cannot_read: bool,
+    /// Bytes a second that our own link has lately had room for, from a third node.
+    pub gauged: f64,
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
@@ -98,6 +100,10 @@ impl Downloader {
         }
     }
 
+    pub fn handle_ballast(&mut self, conn: ConnId, now: Time) {
+        self.upstreams.iter_mut().for_each(|upstream| upstream.drain.handle_ballast(conn, now));
+    }
+
     pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.urgency.handle_hurry(conn, lacks, needs, now);
         self.upstreams.iter_mut().for_each(|upstream| upstream.picked.clear());
@@ -117,7 +123,7 @@ impl Downloader {
         now: Time,
     ) {
         if *outcome == Outcome::Landed {
-            self.unanswered = Unanswered::default();
+            self.unanswered.handle_landed();
         }
         if let Some(place) = self.find(peer) {
             self.upstreams[place].handle_fetched(chunk, outcome, traffic.memory, now);
@@ -205,10 +211,17 @@ impl Downloader {
         lines: &mut Lines,
     ) {
         self.upstreams.retain(|upstream| !upstream.is_done_with(lines.now));
+        let mut is_probing = self.upstreams.iter().any(|up| up.drain.is_probing());
         for place in 0..self.upstreams.len() {
             let is_late = self.is_late(&self.upstreams[place], storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
-            upstream.tick(is_trickling, traffic, needs, lines);
+            upstream.tick((is_trickling, self.gauged), traffic, needs, lines);
+            // One probe at a time, since mates trickle together if it is our own link that has fallen.
+            let mate = (upstream.feed.distance == 0).then_some(upstream.feed.from);
+            if upstream.drain.is_drained() && !(is_probing && mate.is_some()) {
+                upstream.drain.begin_filling(mate, traffic, lines);
+                is_probing |= mate.is_some();
+            }
             let may_test =
                 self.made_way.is_none_or(|(left, at)| needs.left() < left && at + PENALTY < lines.now);
             if may_test && upstream.should_make_way() {
@@ -301,6 +314,38 @@ impl Downloader {
         self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 
+    /// One in another domain that is not far and has more for us, while all our upstreams together bring under two chunks
+    /// a second, or a sliver of what our uplink has carried.
+    pub fn slow_import(&self, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<&Upstream> {
+        let least = (needs.mean_chunk_bytes() * 2.0).max(traffic.peaks.uplink as f64 * FALLEN);
+        let inflow: f64 = self.windows().filter(|it| !it.is_empty()).map(|it| it.speed(lines.now)).sum();
+        if inflow >= least || lines.is_lagging() || traffic.is_short_of_cpu || lines.is_full() {
+            return None;
+        }
+        let is_import =
+            |up: &&Upstream| up.feed.distance > 0 && up.conn.is_some_and(|conn| !lines.is_far(conn));
+        let mut imports = self.upstreams.iter().filter(is_import);
+        // A queue on every way out may be our own uplink's, which a read would only lengthen. Not so if the
+        // upstream has never been much quicker than this.
+        let is_prompt =
+            |up: &Upstream| up.has_answered && up.conn.is_some_and(|conn| lines.delay(conn) < BEAT);
+        let has_room = imports.clone().any(is_prompt);
+        imports.find(|up| {
+            (!up.window.is_empty() || up.is_backlogged(lines))
+                && (has_room || traffic.inflow.is_some_and(|it| it * 2.0 > up.allowance.peak as f64))
+        })
+    }
+
+    /// Whether a test has shown that some other thing than a link holds our fetches up.
+    pub fn is_any_cleared(&self, traffic: &Traffic) -> bool {
+        self.upstreams.iter().any(|up| !up.window.is_empty() && up.is_cleared(traffic))
+    }
+
+    /// A mate that has long left our calls unanswered.
+    pub fn unanswered_mate(&self, lines: &Lines) -> Option<Addr> {
+        self.unanswered.late(lines)
+    }
+
     /// Whether we have a chain, and every link of it has answered and has not failed. A mate that cannot be
     /// called may have what they all wait for.
     pub fn is_sound(&self, lines: &Lines) -> bool {
@@ -317,8 +362,8 @@ impl Downloader {
         asked.find_map(|up| up.collapse().inspect(|_| up.shunned_until = lines.now + PENALTY))
     }
 
-    pub fn stop_shunning(&mut self) {
-        self.upstreams.iter_mut().for_each(Upstream::pardon);
+    pub fn stop_shunning(&mut self, lines: &mut Lines) {
+        self.upstreams.iter_mut().for_each(|upstream| upstream.pardon(lines));
     }
 
     /// Tells an upstream in another domain how slowly it delivers. Its planner does not hear from us.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Action, Cause, Outcome, Proof, Source, Time, Traffic, Trouble,
-    health::{Backoff, FALLEN, SLOW},
+    health::{Backoff, FALLEN, OUTRUN, SLOW},
     talk::{ConnId, Exit, Feed, Lines, Message, Offer, Role},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY, TICK},
 };
@@ -59,15 +59,17 @@ pub struct Upstream {
     paid_until: Time,
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
-    drain: Drain,
+    pub drain: Drain,
     /// Our fetches are left to land, so that the next one shows whose delay it is.
     is_resting: bool,
     /// Others have taken chunks from it since the test began.
     was_shared: bool,
     /// When a test last found the link fallen.
     fell: Option<Time>,
-    /// It gives a sliver of its own peak rate, and has had a queue at its end meanwhile.
-    is_queued: bool,
+    /// It gives a sliver of its own peak rate, and our link has had room for much more meanwhile.
+    is_its_end: bool,
+    /// The bytes a second that ballast outran, if that is how the last test ended.
+    cleared: Option<f64>,
     /// While the link is being tested, most of a second of the least that it should carry is kept in flight.
     ballast: Option<f64>,
 
@@ -103,7 +105,8 @@ impl Upstream {
             is_resting: false,
             was_shared: false,
             fell: None,
-            is_queued: false,
+            is_its_end: false,
+            cleared: None,
             ballast: None,
             backoff: Backoff::default(),
             aborted: ChunkSet::default(),
@@ -189,8 +192,14 @@ impl Upstream {
         }
     }
 
-    /// `is_trickling` if our node gets next to nothing, from anywhere.
-    pub fn tick(&mut self, is_trickling: bool, traffic: &Traffic, needs: &Needs, lines: &mut Lines) {
+    /// `is_trickling` if our node gets next to nothing, from anywhere, though its link has room for `gauged` bytes a second.
+    pub fn tick(
+        &mut self,
+        (is_trickling, gauged): (bool, f64),
+        traffic: &Traffic,
+        needs: &Needs,
+        lines: &mut Lines,
+    ) {
         let round_trip =
             self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
         self.window.set_conditions(round_trip, traffic.peaks.link as f64, self.feed.is_meshed);
@@ -206,13 +215,13 @@ impl Upstream {
         let is_busy = !self.window.is_empty() || self.drain.is_on() || self.has_fallen();
         // The last chunks count too, once they are late.
         let is_late = self.window.oldest().is_some_and(|(_, asked)| asked + IDLE_BEAT < lines.now)
-            && (is_trickling || self.is_queued);
+            && (is_trickling || self.is_its_end);
         let is_backlogged = (!self.ready.is_empty() || is_late) && is_busy && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
         if let Some(conn) = self.conn {
-            self.test_link(is_trickling, conn, traffic, lines);
+            self.test_link((is_trickling, gauged), conn, traffic, lines);
         }
-        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::sliver(traffic) * 0.7);
+        self.ballast = self.drain.is_filling().then(|| self.sliver(traffic) * 0.7);
         match self.conn {
             Some(_) if self.is_retired && !self.is_under_test(lines.now) => self.disconnect(lines),
             None if !self.is_retired => self.subscribe(needs, lines),
@@ -223,29 +232,47 @@ impl Upstream {
         }
     }
 
-    fn test_link(&mut self, is_trickling: bool, conn: ConnId, traffic: &Traffic, lines: &mut Lines) {
+    fn test_link(
+        &mut self,
+        (is_trickling, gauged): (bool, f64),
+        conn: ConnId,
+        traffic: &Traffic,
+        lines: &mut Lines,
+    ) {
         let (ours, Allowance { capacity, spare, peak, .. }) = (drain::sliver(traffic), self.allowance);
-        // We may have no peak rate of our own yet. But if only this line is late, the queue is at the other end.
-        let (theirs, rate) = (peak as f64 * FALLEN, traffic.inflow.or(self.is_queued.then_some(0.0)));
-        self.is_queued = self.feed.distance == 0
-            && rate.is_some_and(|rate| rate < theirs / 2.0)
-            && (self.is_queued
-                || (lines.standing_queue(conn).delay > QUEUE
-                    && !lines.is_swamped()
-                    && lines.has_prompt_peer_besides(self.feed.from)));
-        let sliver = if self.is_queued { ours.max(theirs) } else { ours };
+        // We may have no peak rate of our own yet, and then go by its.
+        let (theirs, rate) = (peak as f64 * FALLEN, traffic.inflow.or(self.is_its_end.then_some(0.0)));
+        let is_gauged = |rate| rate < theirs && gauged > rate * OUTRUN;
+        self.is_its_end = self.feed.distance == 0
+            && rate.is_some_and(|rate| is_gauged(rate) || (self.is_its_end && rate < theirs / 2.0));
+        let sliver = self.sliver(traffic);
         // If its link works and others are using it up, our trickle says nothing of either link.
         let is_free = (capacity as f64) < sliver || spare as f64 > sliver * 2.0;
         // A link that is sending more than a fallen one could has not fallen, though our requests wait behind that.
         let is_sending = traffic.may_be_sending && traffic.speed > ours.max(theirs);
-        let is_held_up = ((is_trickling && !is_sending) || self.is_queued)
+        let is_held_up = ((is_trickling && !is_sending) || self.is_its_end)
             && is_free
             && !lines.is_lagging()
             && self.is_backlogged(lines)
             && !self.is_contested(traffic, lines);
-        self.was_shared = self.allowance.is_shared || (self.was_shared && self.drain != Drain::Idle);
-        self.drain.tick((is_held_up, sliver), !self.window.is_empty(), traffic, conn, lines);
+        self.was_shared = self.allowance.is_shared || (self.was_shared && !matches!(self.drain, Drain::Idle));
+        let held_up = self.backlogged.filter(|_| is_held_up);
+        self.drain.tick((held_up, sliver), !self.window.is_empty(), traffic, conn, lines);
+        match self.drain {
+            Drain::Cleared(_, rate) => self.cleared = Some(rate),
+            // As much comes as when it was cleared, so something else has held the pings up.
+            Drain::Fallen(Some(rate)) if self.cleared.is_some_and(|then| rate > then / 2.0) => {
+                self.drain = Drain::Idle
+            }
+            Drain::Fallen(_) => self.cleared = None,
+            _ => {}
+        }
         self.fell = self.has_fallen().then_some(lines.now).or(self.fell);
+    }
+
+    /// The most bytes a second that would come, had a link between us fallen.
+    fn sliver(&self, traffic: &Traffic) -> f64 {
+        drain::sliver(traffic).max(if self.is_its_end { self.allowance.peak as f64 * FALLEN } else { 0.0 })
     }
 
     /// Whether other people's queue lies between us, so that asking for less would show nothing. Its own fetches, or those
@@ -312,9 +339,9 @@ impl Upstream {
     }
 
     /// It is asked again, and not tested for as long as it would have been shunned.
-    pub fn pardon(&mut self) {
+    pub fn pardon(&mut self, lines: &mut Lines) {
         if !self.shunned_until.is_zero() {
-            self.drain = Drain::Far(mem::take(&mut self.shunned_until));
+            self.drain.set(Drain::Far(mem::take(&mut self.shunned_until)), lines);
         }
     }
 
@@ -334,7 +361,8 @@ impl Upstream {
     /// Gives up every fetch in flight.
     pub fn abort(&mut self, lines: &mut Lines) {
         self.aborted = self.window.chunks().map(|(chunk, _)| chunk).collect();
-        self.backoff.fail(RETRY, lines.now);
+        // Or a fallen link would be asked for the same chunks at once, and fill ours with the start of each, over and over.
+        self.backoff.fail(if self.is_condemned { IDLE_BEAT } else { RETRY }, lines.now);
         lines.act(Action::Abort(Source::Peer(self.feed.from)));
     }
 
@@ -381,6 +409,11 @@ impl Upstream {
         let waited = self.window.oldest().map_or(Time::ZERO, |(_, asked)| lines.now - asked);
         let took = waited.max(self.window.latest().unwrap_or_default());
         self.conn.is_some_and(|conn| lines.is_far(conn) && took < lines.distance(conn) * 3)
+    }
+
+    /// Whether the link between us is known not to be why so little comes.
+    pub fn is_cleared(&self, traffic: &Traffic) -> bool {
+        self.cleared.zip(traffic.inflow).is_some_and(|(then, now)| now > then / 2.0)
     }
 
     /// Whether the link between us is known to have fallen.
@@ -451,6 +484,7 @@ impl Upstream {
 
     fn disconnect(&mut self, lines: &mut Lines) {
         self.conn.take().into_iter().for_each(|conn| lines.close(conn));
+        self.drain.handle_disconnected(lines);
         self.offered.clear();
         self.ready.clear();
         self.batches.clear();

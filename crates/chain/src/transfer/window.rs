@@ -156,6 +156,11 @@ impl Window {
         self.latest
     }
 
+    /// The same, or how long the oldest has taken so far.
+    pub fn lateness(&self, now: Time) -> Time {
+        self.oldest().map(|(_, asked)| now - asked).max(self.latest).unwrap_or_default()
+    }
+
     /// The chunk that has been in flight longest, and since when.
     pub fn oldest(&self) -> Option<(ChunkId, Time)> {
         self.chunks().min_by_key(|&(_, asked)| asked)

@@ -25,6 +25,7 @@ mod middleman;
 mod monitoring;
 mod node_faults;
 mod packs;
+mod pasts;
 mod pressure;
 mod prometheus;
 mod protocol;

@@ -64,14 +64,24 @@ impl Lenders {
         };
         step(frame::write(&mut connection, &errand)).await?;
         let began = Instant::now();
+        // From here on the lender may have read the chunk, and the next try is a second read.
+        let log_proof = |error: &io::Error| {
+            let proof = format_args!("a read that {lender} made for this node has failed: {error}");
+            tracing::info!(version = ?model.digest, chunks = 1, %proof, "this domain may read chunks from storage again");
+        };
         loop {
             let silence = Node::PROOF.max(patience(began.elapsed()));
             let reply = timeout(silence, frame::read(&mut connection, MAX_FRAME_BYTES)).await;
             // A reply is lost with the chunk if they share a packet.
-            match reply.inspect_err(|_| storage.stalled_lenders.handle_stalled(lender))?? {
+            let reply = reply.inspect_err(|_| storage.stalled_lenders.handle_stalled(lender));
+            match reply.map_err(io::Error::from).flatten().inspect_err(log_proof)? {
                 Reply::StillReading => continue,
-                Reply::Read => receive(&mut connection, lender, job, (began, false), storage).await?,
-                Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), storage).await?,
+                Reply::Read => receive(&mut connection, lender, job, (began, false), storage)
+                    .await
+                    .inspect_err(log_proof)?,
+                Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), storage)
+                    .await
+                    .inspect_err(log_proof)?,
                 Reply::Failed => {}
                 Reply::Unpublished => _ = tokio::spawn(report_lack(lender, model.clone(), storage.clone())),
             }

@@ -69,7 +69,7 @@ impl Lines {
         let hello = self.version.map_or(Hello::Index, Hello::Control);
         // A test of a link is timed, and its ballast would hold others up. One version has too few lines to gain.
         // And trunks outlast their lines, so they must leave room for calls.
-        let is_test = matches!(first, Message::Test(_) | Message::Ballast(_));
+        let is_test = matches!(first, Message::Test(_) | Message::Ballast(_) | Message::WantBallast(_));
         let on_trunk = self.version.filter(|_| {
             !is_test && board.sessions.lock().len() > 1 && !board.caller.allowances.is_half_used(payer, what)
         });

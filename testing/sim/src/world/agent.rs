@@ -252,7 +252,9 @@ impl World<'_> {
         if share == 1.0 {
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
         }
-        while let Some((_, step)) = self.triggers.pop_if(|(least, _)| *least <= share) {
+        while let Some((_, step)) =
+            self.triggers.pop_if(|(least, _)| *least <= share && now >= self.scenario.begins)
+        {
             self.schedule_step(step, now);
         }
     }

@@ -61,9 +61,11 @@ impl World<'_> {
             self.hosts[id].faults.push((step, fault));
             self.hosts[id].was_struck |= is_local;
             match fault {
-                Fault::Slow(_) | Fault::SlowUplink(_) | Fault::SlowStorage(_) | Fault::Far(_) => {
-                    self.reshape(id)
-                }
+                Fault::Slow(_)
+                | Fault::SlowUplink(_)
+                | Fault::SlowStorage(_)
+                | Fault::SlowWork(_)
+                | Fault::Far(_) => self.reshape(id),
                 Fault::Freeze | Fault::Flap(_) | Fault::Stutter(..) | Fault::Starve(_) => {
                     self.take_turn(step, id)
                 }
@@ -129,7 +131,7 @@ impl World<'_> {
     }
 
     pub(super) fn reaches_storage(&self, host: HostId) -> bool {
-        !self.has_fault(host, |fault| fault == Fault::NoStorage)
+        !self.has_fault(host, |fault| matches!(fault, Fault::NoStorage | Fault::HungStorage))
     }
 
     /// What the host's own storage gives it in place of this chunk, or of the manifest.
@@ -169,6 +171,8 @@ impl World<'_> {
         let uplink = self.find(&Who::Rack(rack)).into_iter().map(lost).fold(0.0, f64::max);
         let storage = self.share_of(host, |f| if let Fault::SlowStorage(to) = f { 1.0 - to } else { 0.0 });
         self.network.set_shares(host, [node, uplink, storage].map(|lost| 1.0 - lost), now);
+        let work = self.share_of(host, |f| if let Fault::SlowWork(to) = f { 1.0 - to } else { 0.0 });
+        self.network.set_work_share(host, 1.0 - work, now);
         let moved = self.share_of(host, |f| if let Fault::Far(by) = f { by.as_secs_f64() } else { 0.0 });
         let usual = self.scenario.fleet.far_hosts.get(host).copied().unwrap_or_default();
         self.network.set_distance(host, usual + Time::from_secs_f64(moved));

@@ -81,6 +81,8 @@ pub enum Due {
     /// The next turn of a host that flaps or starves, under this step.
     Turn(usize, HostId),
     Registry,
+    /// The past is over.
+    Beginning,
     Inspection,
     Reader(HostId, u64, Act),
     /// The host has time for its next task.
@@ -141,6 +143,10 @@ pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
             }
             Due::Turn(step, host) => world.take_turn(step, host),
             Due::Registry => world.poll_registry(),
+            Due::Beginning => {
+                world.has_failures = false;
+                world.hosts.iter_mut().for_each(|host| host.was_struck = false);
+            }
             Due::Inspection if world.inspect() => break,
             Due::Inspection => world.agenda.after(ms(250), Due::Inspection),
             Due::Reader(host, number, act) => world.act(host, number, act),
@@ -203,6 +209,9 @@ impl<'a> World<'a> {
         };
         if !fleet.cold_agents {
             world.start_long_ago();
+        }
+        if !scenario.begins.is_zero() {
+            world.agenda.at(scenario.begins - ms(1), Due::Beginning);
         }
         for (step, (when, _)) in scenario.script.iter().enumerate() {
             match *when {

@@ -19,6 +19,8 @@ const QUEUED: usize = 4;
 const BUFFER: Time = ms(200);
 /// Bytes a second that are hashed and stored after they arrive and before they can be sent on.
 const HASHING: f64 = 20e9;
+/// How long a web server may be silent.
+const HUNG: Time = ms(30_000);
 const RETRY: Time = ms(20);
 /// What is far off is looked at this often, since its links may recover or those ahead of it leave.
 const RECHECK: Time = ms(50);
@@ -39,6 +41,8 @@ pub struct Stream {
     waiting: VecDeque<Cargo>,
     flying: VecDeque<Flight>,
     stalled_since: Option<Time>,
+    /// When the first of those came first.
+    front_since: Time,
     is_scheduled: bool,
     /// A chunk is only read, and not passed on.
     is_inquiry: bool,
@@ -236,11 +240,13 @@ impl<'a> World<'a> {
         let Some(stream) = self.streams.get(&number) else { return };
         let (now, is_open) = (self.agenda.now, self.is_path_open(stream));
         let is_early = stream.flying.front().is_some_and(|flight| self.due(flight) > now);
+        let is_hung = stream.from.is_none() && self.has_fault(stream.to, |fault| fault == Fault::HungStorage);
+        let stall = if is_hung { HUNG } else { Node::STALL };
         let stream = self.stream(number);
         stream.is_scheduled = false;
         if is_early {
             let (hosts, front) = ((stream.to, stream.from.unwrap_or(stream.to)), &stream.flying[0]);
-            if let (Some(_), bytes, began) = (&front.read, front.bytes, front.earliest) {
+            if let (Some(_), bytes, began) = (&front.read, front.bytes, stream.front_since) {
                 self.check_overdue(hosts, bytes, now - began);
             }
             return self.schedule_poll(number);
@@ -249,7 +255,7 @@ impl<'a> World<'a> {
         let Stream { to, from, model, source, is_inquiry, .. } = *stream;
         if arrived.is_some() || stream.flying.len() + stream.waiting.len() == 0 {
             stream.stalled_since = None;
-        } else if *stream.stalled_since.get_or_insert(now) + Node::STALL < now {
+        } else if *stream.stalled_since.get_or_insert(now) + stall < now {
             return self.break_stream(number);
         }
         self.launch(number);
@@ -258,6 +264,9 @@ impl<'a> World<'a> {
             self.hosts[from.unwrap_or(to)].read_rates.handle_read(*bytes, (*earliest, ended));
         }
         self.hosts[to].arrived_bytes += arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
+        if let Some(stream) = self.streams.get_mut(&number).filter(|_| arrived.is_some()) {
+            stream.front_since = now;
+        }
         if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
             self.hosts[to].copies[model].failures_seen.push((failure.clone(), now));
         }
@@ -334,6 +343,12 @@ impl<'a> World<'a> {
         self.hosts[host].read_bytes.saturating_sub(unread as u64)
     }
 
+    /// How many streams it is making reads on, for others.
+    pub fn borrowers(&self, lender: HostId) -> usize {
+        let streams = self.hosts[lender].lent_streams.iter().filter_map(|number| self.streams.get(number));
+        streams.filter(|stream| !stream.flying.is_empty()).count()
+    }
+
     fn add_stream(&mut self, to: HostId, model: ModelId, source: Source) -> u64 {
         let ((reads_storage, from), number) = (key_of(source), self.next_number());
         let stream = Stream {
@@ -349,6 +364,7 @@ impl<'a> World<'a> {
             waiting: VecDeque::new(),
             flying: VecDeque::new(),
             stalled_since: None,
+            front_since: Time::ZERO,
             is_scheduled: false,
             is_inquiry: false,
         };
@@ -431,7 +447,10 @@ impl<'a> World<'a> {
             }
             let Some(cargo) = stream.waiting.pop_front() else { break };
             let flight = self.serve(number, cargo);
-            self.stream(number).flying.push_back(flight);
+            let since = self.agenda.now;
+            let stream = self.stream(number);
+            stream.front_since = if stream.flying.is_empty() { since } else { stream.front_since };
+            stream.flying.push_back(flight);
         }
         self.schedule_poll(number);
     }

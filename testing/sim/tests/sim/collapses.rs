@@ -109,6 +109,30 @@ fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
     assert_prompt(&ALL, Who::All, |it| it.clone().at(5.0, load(0)).at(10.5, load(other_rack(&it))));
 }
 
+/// Neither end has ever seen a fast link, so no verdict can be passed.
+#[test]
+fn a_holder_that_was_always_slow_is_not_waited_for_in_another_rack() {
+    for (chunk_kib, small_first) in ALL {
+        let mut scenario = fleet(&[2, 2], chunk_kib, small_first).at(0.0, Step::Hold(Who::Host(0), 0, 1.0));
+        scenario.fleet.node_speeds = vec![1.0 / 160.0];
+        for report in play(scenario.at(1.0, load(2))) {
+            assert!(report.slowest(false) <= 10.0, "{chunk_kib} KiB, small first {small_first}: {report}");
+        }
+    }
+}
+
+/// Its link is as fast as any, and so is its path to host 1.
+#[test]
+fn a_chain_does_not_stay_on_a_path_that_is_far_slower_than_its_links() {
+    for (chunk_kib, small_first) in ALL {
+        let mut scenario = fleet(&[3], chunk_kib, small_first).at(0.0, Step::Hold(Who::Host(0), 0, 1.0));
+        scenario.fleet.slow_paths = vec![([0, 2], 0.01)];
+        for report in play(scenario.at(1.0, load(2)).at(1.1, load(1))) {
+            assert!(report.slowest(false) <= 15.0, "{chunk_kib} KiB, small first {small_first}: {report}");
+        }
+    }
+}
+
 #[test]
 fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
     assert_prompt(&[(128, false), (1024, true), (4096, true), (4096, false)], Who::All, fellow_loader);
@@ -173,7 +197,7 @@ fn a_first_load_waits_for_no_holder_however_it_has_fallen_and_whatever_else_has_
         let mut waits = reports.iter().flat_map(|it| &it.waits).filter(|wait| wait.host == 1);
         assert!(waits.all(|wait| wait.took.as_secs_f64() <= 10.0), "held up");
     };
-    known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 25.0, vec![], Fault::Crash));
+    assert_prompt_with(4, 1.0 / 25.0, vec![], Fault::Crash);
     assert_prompt_with(8, 1.0 / 160.0, (2..7).collect(), Fault::Crash);
     known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 160.0, vec![2], Fault::Cut(Cut::From(1))));
 }

@@ -154,3 +154,18 @@ fn lenders_take_turns_while_a_reader_that_has_lost_its_storage_is_waited_for() {
         assert!(report.waits.len() == 2 && report.slowest(true) < 20.0, "{report}");
     }
 }
+
+/// Each of its reads takes 30 s to fail, and one such wait is allowed.
+#[test]
+fn idle_nodes_soon_step_in_for_a_lone_loader_whose_storage_hangs() {
+    for (sizes, chunk_bytes) in [(&[3][..], 125_000), (&[3], 1_000_000), (&[1, 3], 1_000_000)] {
+        for since in [0.0, 1.02, 1.5] {
+            let mut scenario = crate::racks(sizes).at(1.0, crate::load(0));
+            scenario.models[0].chunk_bytes = chunk_bytes;
+            let hang = crate::for_seconds(400.0, Who::Host(0), Fault::HungStorage);
+            for report in crate::play(scenario.at(since, hang)) {
+                assert!(report.slowest(true) < 60.0, "in {sizes:?}, since {since}: {report}");
+            }
+        }
+    }
+}

@@ -20,6 +20,7 @@ mod model;
 mod neighbours;
 mod orders;
 mod parts;
+mod pasts;
 mod rereads;
 mod returns;
 mod rifts;

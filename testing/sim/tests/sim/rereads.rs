@@ -33,6 +33,25 @@ fn a_link_at_six_or_seven_percent_is_no_failure() {
     in_every_round(32, || assert_no_failure(0.06, &[4]));
 }
 
+/// Small files, a slow disk or a cap on sending. The agents have loaded at full speed before.
+#[test]
+fn chunks_that_are_slow_for_another_reason_than_the_link_are_not_read_again() {
+    for who in [Who::Host(0), Who::Hosts(vec![1, 2]), Who::All] {
+        for (chunk_bytes, small_first) in
+            [(125_000, true), (125_000, false), (1 << 20, true), (4 << 20, false)]
+        {
+            let mut scenario = racks(&[3]).at(0.0, Step::Load(Who::All, 1)).at(20.0, load(0));
+            scenario.models.insert(0, Model { bytes: 12 << 20, files: 1, chunk_bytes });
+            (scenario.fleet.storage_per_node, scenario.fleet.small_first) =
+                (scenario.fleet.link, small_first);
+            let scenario = scenario.at(29.0, for_good(who.clone(), Fault::SlowWork(0.02))).at(30.0, LOAD_ALL);
+            for report in play(scenario) {
+                assert!(report.rereads == 0 && report.false_proofs.is_empty(), "{who:?}: {report}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_lender_that_was_always_slow_is_waited_for() {
     for becomes_loader in [false, true] {
@@ -148,7 +167,7 @@ fn links_that_were_swapped_for_slower_ones_between_loads_are_no_failure() {
     scenario.models.push(Model { bytes: 16_000_000, files: 1, chunk_bytes: 1 << 20 });
     scenario.starved *= 5;
     let scenario = scenario.at(60.0, Step::Load(Who::All, 1));
-    crate::orders::known_bug_in_some_round("N11", "held up", || {
+    in_every_round(16, || {
         play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) < 90.0, "held up: {it}"));
     });
     crate::orders::known_bug_in_some_round("N11", "read twice", || {

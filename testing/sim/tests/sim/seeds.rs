@@ -36,6 +36,7 @@ mod a_thousand_random_fleets_keep_the_promises {
         region: Region,
         bucket: Bucket,
         parts: Parts,
+        aged: Aged,
     }
 
     /// Fewer, since each takes 10 CPU-seconds.
@@ -168,7 +169,7 @@ fn no_seed_reads_a_chunk_twice() {
 #[test]
 fn no_seed_goes_a_minute_without_a_chunk() {
     expect_failure("P12", "promise 4 broken", Family::Crowded, 1_033_535);
-    expect_failure("P12", "promise 4 broken", Family::Lopsided, 8_159_124);
+    in_every_round(32, || assert_pass(&[(Family::Lopsided, 8_159_124)]));
 }
 
 /// One for each cause that a sweep of fresh seeds has shown. The bugs' files tell them apart.
@@ -184,7 +185,7 @@ mod no_fresh_seed {
 
     #[test]
     fn reads_a_chunk_twice_after_a_false_fall() {
-        expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
+        in_every_round(16, || assert_pass(&[(Tenth, 20_007_653)]));
         expect_failure("R1", "all but stopped", Tenth, 22_003_935);
     }
 
@@ -195,7 +196,7 @@ mod no_fresh_seed {
 
     #[test]
     fn reads_a_chunk_twice_because_a_slow_node_blames_its_mates() {
-        expect_failure("R1e", "proof: Fallen", Family::Uneven, 23_011_651);
+        in_every_round(16, || assert_pass(&[(Family::Uneven, 23_011_651)]));
     }
 
     #[test]
@@ -205,7 +206,7 @@ mod no_fresh_seed {
 
     #[test]
     fn goes_a_minute_without_a_chunk() {
-        expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
+        in_every_round(32, || assert_pass(&[(Lopsided, 20_071_187)]));
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);
     }
 
@@ -222,12 +223,12 @@ mod no_fresh_seed {
 
     #[test]
     fn reads_a_chunk_twice_because_three_versions_share_a_slow_link() {
-        expect_failure("R1", "proof: Fallen", Tenth, 91_000_032);
+        in_every_round(16, || assert_pass(&[(Tenth, 91_000_032)]));
     }
 
     #[test]
     fn goes_a_minute_without_a_chunk_that_others_hold() {
-        expect_failure("N10", "promise 4 broken", Family::Sited, 95_000_177);
+        in_every_round(16, || assert_pass(&[(Family::Sited, 95_000_177)]));
     }
 
     #[test]

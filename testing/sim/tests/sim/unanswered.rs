@@ -1,4 +1,4 @@
-//! Calls to the fleet's senior get no answer, while its own get through.
+//! Calls to a node get no answer, while its own get through, or the other way round.
 
 use chainload_abilities::known_bug;
 use chainload_sim::{Cut, Fault, Scenario, Step, Who};
@@ -20,13 +20,29 @@ fn slowest(scenario: Scenario) -> f64 {
     play(scenario.at(200.0, LOAD_ALL)).iter().map(|it| it.slowest(false)).fold(0.0, f64::max)
 }
 
+#[track_caller]
+fn assert_prompt(sizes: &[usize], hosts: &[usize], cut: Cut) {
+    let fleet = in_order(sizes);
+    let limit = slowest(fleet.clone()) + 10.0;
+    let strike = |it: Scenario, &host| it.at(199.0, for_good(Who::Host(host), Fault::Cut(cut)));
+    let took = slowest(hosts.iter().fold(fleet, strike));
+    assert!(took <= limit, "held up for {took:.1} s by {cut:?} in {sizes:?}, and the limit is {limit:.1}");
+}
+
 #[test]
 fn a_senior_that_cannot_be_called_holds_nobody_up() {
-    let fleet = in_order(&[3, 3]);
-    let limit = slowest(fleet.clone()) + 10.0;
-    for cut in [Cut::Unanswered, Cut::NoInbound] {
-        let took = slowest(fleet.clone().at(199.0, for_good(Who::Host(0), Fault::Cut(cut))));
-        println!("{cut:?}: {took:.1} s, and the limit is {limit:.1}");
-        known_bug("P6g", "held up", || assert!(took <= limit, "held up for {took:.1} s"));
+    for sizes in [&[3][..], &[3, 3], &[3, 3, 2]] {
+        [Cut::Unanswered, Cut::NoInbound].into_iter().for_each(|cut| assert_prompt(sizes, &[0], cut));
     }
+}
+
+#[test]
+fn a_node_that_cannot_call_holds_nobody_up() {
+    (0..2).for_each(|host| assert_prompt(&[3, 3], &[host], Cut::NoOutbound));
+}
+
+/// No rack then has a seat that the others can reach.
+#[test]
+fn seniors_that_cannot_be_called_in_any_rack_hold_nobody_up() {
+    known_bug("P6g", "held up", || assert_prompt(&[3, 3, 3], &[0, 3, 6], Cut::Unanswered));
 }

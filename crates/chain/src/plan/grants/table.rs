@@ -130,6 +130,12 @@ impl GrantTable {
         self.readers.entry(reader).and_modify(|reader| _ = reader.granted.insert(chunk));
     }
 
+    /// Whether or not they are in the pool.
+    pub fn give(&mut self, reader: Addr, chunks: &ChunkSet) {
+        self.pool.remove_all(chunks);
+        self.readers.entry(reader).or_default().granted.add_all(chunks);
+    }
+
     pub fn is_reading(&self, reader: Addr) -> bool {
         self.readers.get(&reader).is_some_and(|reader| !reader.granted.is_empty())
     }

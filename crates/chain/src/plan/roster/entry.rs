@@ -29,6 +29,8 @@ pub struct Entry {
     pub is_suspect: bool,
     /// It is a suspect until then, for keeping a much faster node waiting.
     pub outrun_until: Time,
+    /// Since when calls have been known to fail in one direction.
+    pub one_way_since: Option<Time>,
     pub health: Health,
     pub is_seed: bool,
     /// Until when, and why.

@@ -4,6 +4,7 @@ mod census;
 mod collapse;
 pub mod entry;
 mod manifest_scheduler;
+mod one_way;
 mod roll_call;
 mod suppliers;
 mod verdicts;
@@ -181,6 +182,7 @@ impl Roster {
                     grade: Grade::default(),
                     is_suspect: false,
                     outrun_until: Default::default(),
+                    one_way_since: None,
                     health: Health::Good,
                     is_seed: false,
                     quarantine,

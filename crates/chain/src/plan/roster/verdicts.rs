@@ -20,12 +20,13 @@ const MAX_WRITTEN_OFF: usize = 64;
 const YARDSTICKS: usize = 3;
 
 /// The witness to what followers report of their links, and of each other.
-pub struct Verdict(());
+pub struct Verdict(pub(super) ());
 
 impl Roster {
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
         self.plans_this_tick = self.plans_this_tick.saturating_sub(super::PLACES_PER_TICK);
+        self.find_one_way(lines);
         self.quarantine(lines.now);
         self.written_off.values_mut().for_each(|(_, chunks)| chunks.remove_all(&self.held));
         self.written_off.retain(|_, (_, chunks)| !chunks.is_empty());
@@ -78,7 +79,7 @@ impl Roster {
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
             let may_be_succeeded = self.level == Level::Fleet && entry.is_closed && entry.state.loaders > 1;
             let is_overdue = late > if may_be_succeeded { SUCCESSION } else { IDLE_BEAT };
-            let is_suspect = is_overdue || (is_crawling && !is_far);
+            let is_suspect = is_overdue || (is_crawling && !is_far) || entry.one_way_since.is_some();
             let is_gone = is_silent && is_overdue;
             let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
             // With no proof it is only forgotten. The roll call then misses it, so nothing is read again.

@@ -90,6 +90,7 @@ impl Layout {
     fn add_slice(&mut self, slice: &Part, lanes: &mut Vec<Exit>, roster: &Roster, route: &Route) {
         let mut ring = Ring::new(roster.entries.values(), slice);
         ring.is_meshed |= route.is_meshed;
+        ring.is_of_nodes = true;
         let (upstreams, count) = (ring.upstreams(), roster.chunk_count().unwrap_or(0));
         choose_exits(&ring, &upstreams, count).into_iter().for_each(|exit| exit.add_to(&mut self.exits));
 

@@ -61,12 +61,14 @@ pub struct Ring<'a> {
     pub slice: &'a Part,
     /// So many nodes are slow that each takes from all its upstreams at once.
     pub is_meshed: bool,
+    /// And not of domains.
+    pub is_of_nodes: bool,
 }
 
 impl<'a> Ring<'a> {
     pub fn new(entries: impl Iterator<Item = &'a Entry>, slice: &'a Part) -> Self {
         let (places, seeds, partial, leaves) = Default::default();
-        let mut ring = Self { places, seeds, partial, leaves, slice, is_meshed: false };
+        let mut ring = Self { places, seeds, partial, leaves, slice, is_meshed: false, is_of_nodes: false };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.loads(slice) || (entry.holds(slice) && entry.state.since.is_some() && !entry.is_seed) {
                 ring.places.push(entry);
@@ -142,11 +144,20 @@ impl<'a> Ring<'a> {
         }
         for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
             // One accuser cannot cast a holder out, so get a second opinion.
-            for relay in relays_from(number % relays.len(), holder).take(2) {
-                all[relay].1.primaries.push(holder.addr);
-                if !self.places[loaders[relay]].state.accused.contains(&holder.addr) {
-                    break;
+            let mut takers = relays_from(number % relays.len(), holder);
+            let Some(first) = takers.next() else { continue };
+            all[first].1.primaries.push(holder.addr);
+            match takers.next() {
+                Some(second) if self.places[loaders[first]].state.accused.contains(&holder.addr) => {
+                    all[second].1.primaries.push(holder.addr)
                 }
+                // It may be slow only on the path to the first.
+                Some(second)
+                    if self.is_of_nodes && holder.health == Health::Slow && holder.holds(self.slice) =>
+                {
+                    all[second].1.standbys.push(holder.addr)
+                }
+                _ => {}
             }
         }
         all

@@ -3,10 +3,12 @@
 //! The clock counts only time spent awake, and silence is judged with an allowance for our own
 //! recent delays: a node that was paused or starved of CPU accuses nobody.
 
+mod calls;
 mod queues;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use self::calls::{LATE_CALL, OneWay};
 use super::{ConnId, Message, Standing, Ticket};
 use crate::{
     Action, Addr, Cause, Event, Level, Note, Proof, Request, Sample, Time,
@@ -72,6 +74,7 @@ pub struct Lines {
     peaks: BTreeMap<Addr, u64>,
     /// The best round trip to each, on any line.
     distances: BTreeMap<Addr, Time>,
+    calls: calls::Calls,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -86,6 +89,8 @@ struct Conn {
     twin: Option<ConnId>,
     /// Its peer speaks through so many other agents.
     proxies: u8,
+    /// We called.
+    is_ours: bool,
     liveness: Liveness,
 }
 
@@ -122,6 +127,7 @@ impl Lines {
             heard,
             spoke: BTreeMap::new(),
             distances: BTreeMap::new(),
+            calls: Default::default(),
             next_id,
             conns,
             actions,
@@ -318,7 +324,14 @@ impl Lines {
 
     pub fn add(&mut self, role: Role) -> ConnId {
         self.next_id += 1;
-        let conn = Conn { role, peer: None, twin: None, proxies: 0, liveness: Liveness::new(self.now) };
+        let conn = Conn {
+            role,
+            peer: None,
+            twin: None,
+            proxies: 0,
+            is_ours: false,
+            liveness: Liveness::new(self.now),
+        };
         self.conns.insert(ConnId(self.next_id), conn);
         ConnId(self.next_id)
     }
@@ -331,6 +344,7 @@ impl Lines {
             self.conns.entry(id).and_modify(|conn| conn.twin = Some(twin));
             self.conns.entry(twin).and_modify(|conn| conn.twin = Some(id));
         } else {
+            self.conns.entry(id).and_modify(|conn| conn.is_ours = true);
             self.act(Action::Open(id, addr));
         }
         self.send(id, first);
@@ -391,6 +405,7 @@ impl Lines {
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
         let Some(conn) = self.conns.get_mut(&id) else { return };
         conn.liveness.handle_heard(message, self.now);
+        self.calls.handle_heard(conn, self.now);
         if let Message::Proxied(count) = *message {
             conn.proxies = count;
         }
@@ -442,6 +457,7 @@ impl Lines {
     /// Sends heartbeats where we have been quiet, and hangs up where they have: after a partition, a new connection
     /// is quicker than waiting out TCP's backoff.
     pub fn tick(&mut self) {
+        self.note_calls_in_vain();
         if !self.is_choked {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
         }
