@@ -17,6 +17,7 @@ use crate::{
 /// A node's parts talk to each other with no time passing, so whatever sets them going in circles would stop the agent.
 /// The longest honest exchange, a lone node's start, takes about twenty rounds. Any more wait for the next event.
 const MAX_ROUNDS: u32 = 100;
+const PROMPT_VERSIONS: usize = 32;
 /// In domains. Most agents know only the council, in which a few chairs may be vacant.
 const LARGE_FLEET: usize = crate::council::SIZE - 3;
 
@@ -109,6 +110,12 @@ impl Node {
             self.act();
         }
         self.lines.actions.pop_front()
+    }
+
+    /// How long after one tick the next is due, on an agent that is at work on so many `versions`. With many, those that
+    /// it does not load tick less often, so that their upkeep stays the same.
+    pub fn tick_interval(is_loading: bool, versions: usize) -> Time {
+        Self::TICK * if is_loading { 1 } else { versions.div_ceil(PROMPT_VERSIONS).clamp(1, 4) as u32 }
     }
 
     /// Whether the last event set off more work than any honest one does.

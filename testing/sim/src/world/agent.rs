@@ -311,7 +311,10 @@ impl World<'_> {
         let traffic = self.traffic(host, model);
         self.tell(host, model, Event::Traffic(traffic));
         self.tell(host, model, Event::Tick);
-        let delay = Node::TICK + self.up_to(Time::from_micros(500));
+        let copies = &self.hosts[host].copies;
+        let versions = copies.iter().filter(|it| it.transfer.is_some()).count();
+        let delay =
+            Node::tick_interval(copies[model].asked.is_some(), versions) + self.up_to(Time::from_micros(500));
         self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
     }
 

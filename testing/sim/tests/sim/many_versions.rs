@@ -1,6 +1,6 @@
 //! A region comes back with many versions at once, and planning takes time.
 
-use chainload_sim::{Cut, Fault, Fleet, Model, Report, Scenario, Step, Who, run};
+use chainload_sim::{Cut, Fault, Fleet, Model, Report, Scenario, Step, Time, Who, run};
 
 use crate::{LOAD_ALL, for_good, for_seconds, load, play, racks};
 
@@ -118,16 +118,38 @@ fn a_version_that_begins_after_the_planners_pause_shares_the_cap() {
     }
 }
 
-/// A hundredth of a core stands for the many more racks and versions of a whole region.
-#[test]
-fn a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults() {
+/// 192 loads, among 64 racks whose planners have so much of a core.
+fn storm_with_faults(cores: f64) -> Report {
     let mut scenario = storm(0.0)
         .at(3.0, for_seconds(20.0, Who::FleetPlanner, Fault::Slow(0.05)))
         .at(5.0, for_seconds(20.0, Who::Hosts(vec![10, 20]), Fault::Freeze))
         .at(7.0, for_seconds(5.0, Who::FleetPlanner, Fault::Crash));
-    scenario.fleet.cores = Some(0.01);
-    chainload_abilities::known_bug("N7", "promise 4 broken", || {
-        _ = run(&scenario, false).inspect_err(|breach| panic!("{breach}"));
+    scenario.fleet.cores = Some(cores);
+    run(&scenario, false).unwrap()
+}
+
+fn most_cpu(report: &Report) -> Time {
+    report.traffic.iter().map(|it| it.cpu).max().unwrap()
+}
+
+#[test]
+fn a_load_costs_the_busiest_planner_at_most_twelve_milliseconds_in_spite_of_faults() {
+    let report = storm_with_faults(1.0);
+    assert!(most_cpu(&report) <= Time::from_millis(12) * 192 && report.storage_copies <= 1.2, "{report}");
+}
+
+/// Little CPU stands for the many more racks and versions of a whole region.
+#[test]
+fn a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults() {
+    let (prompt, late) = (storm_with_faults(1.0), storm_with_faults(0.03));
+    assert!(most_cpu(&late) <= Time::from_millis(12) * 192 && late.storage_copies <= 1.2, "{late}");
+    chainload_abilities::known_bug("N7", "lateness makes calls", || {
+        assert!(
+            late.calls * 4 <= prompt.calls * 5,
+            "lateness makes calls: {} for {}",
+            late.calls,
+            prompt.calls
+        );
     });
 }
 

@@ -95,6 +95,10 @@ struct Conn {
 }
 
 impl Conn {
+    fn is_remote(&self) -> bool {
+        self.twin.is_none() && self.role != Role::Proxy
+    }
+
     /// Only a word on such a line shows that a node could join us. One that has seceded still trades chunks.
     fn is_for_planning(&self) -> bool {
         self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Candidate(_) | Role::Follower(_))
@@ -461,9 +465,11 @@ impl Lines {
         if !self.is_choked {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
         }
+        let mut watched = 0..if self.is_choked { self.most_watched() } else { 0 };
         let due =
             self.conns.iter_mut().filter(|(_, conn)| conn.role != Role::Proxy).filter_map(|(&id, conn)| {
-                Some((id, conn.liveness.poll(self.is_choked && conn.twin.is_none(), self.now)?))
+                let is_watched = conn.is_remote() && watched.next().is_some();
+                Some((id, conn.liveness.poll(is_watched, self.now)?))
             });
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);

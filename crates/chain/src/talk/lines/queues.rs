@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use super::{Conn, ConnId, Lines, Role};
 use crate::{
-    Addr, Sample, Time, Traffic,
+    Addr, Level, Sample, Time, Traffic,
     health::{Liveness, Queue},
     timing::{BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 /// More would tell little more about our own link, and every node goes through them.
 const MAX_SHARED: usize = 16;
+/// The same for each version, on a thread that has many.
+const MAX_WATCHED_OF_MANY: usize = 4;
 
 impl Lines {
     /// Of the lines that have reached their peers. One from a caller, who has no name, can only show that we are far away.
@@ -47,8 +49,15 @@ impl Lines {
     }
 
     pub(super) fn samples(&self) -> impl Iterator<Item = Sample> {
-        let remote = self.conns.values().filter(|conn| conn.twin.is_none() && conn.role != Role::Proxy);
-        remote.map(|conn| self.sample(conn)).chain(self.shared.iter().copied())
+        let remote = self.conns.values().filter(|conn| conn.is_remote());
+        let fresh = remote.take(if self.is_choked { self.most_watched() } else { usize::MAX });
+        fresh.map(|conn| self.sample(conn)).chain(self.shared.iter().copied())
+    }
+
+    /// While our link is choked, so many lines are pinged every beat to show whose queue it is. A thread that is late
+    /// looks choked too, so this must not grow with the fleet.
+    pub(super) fn most_watched(&self) -> usize {
+        if self.may_be_busy(Level::Fleet) { MAX_WATCHED_OF_MANY } else { MAX_SHARED }
     }
 
     /// A cut makes every peer late, as a jam does. But a queue lets something through: a word, or the bytes of a chunk.
