@@ -16,6 +16,11 @@ Promise 5 now has one more sentence. A read may be cancelled and granted afresh 
 
 This replaced the rule for a way to storage that has fallen (`has_storage_fallen`, `fallen_reader`).
 
+## What it gains
+
+Three real agents load 12 MiB, and one of them gets 4 kB/s from storage. That took 4.7 s, or 5.1 s if the slow one only lends. Before, neither had ended after 50 s (`python/tests/sources/test_slow_reader.py`).
+In the simulator, the tests of P23, N9 and P6i now keep their bound of 10 s of delay. Their loads had taken from 86 s to 195 s.
+
 ## What went wrong on the way
 
 | first try | what the tests showed | now |

@@ -23,7 +23,7 @@ class Exchange:
 class Server:
     """`answer` takes an exchange, and returns a status, headers and a body."""
 
-    def __init__(self, answer, tls=None):
+    def __init__(self, answer, tls=None, bytes_per_second: int | None = None):
         self.log = log = []
 
         class Handler(BaseHTTPRequestHandler):
@@ -46,7 +46,12 @@ class Server:
                     for value in values if isinstance(values, list) else [values]:
                         self.send_header(name, value)
                 self.end_headers()
-                self.wfile.write(b"" if self.command == "HEAD" else body)
+                body = b"" if self.command == "HEAD" else body
+                while bytes_per_second and len(body) > (piece := bytes_per_second // 20):
+                    self.wfile.write(body[:piece])
+                    body = body[piece:]
+                    time.sleep(0.05)
+                self.wfile.write(body)
 
             do_DELETE = do_HEAD = do_POST = do_PUT = do_GET
 

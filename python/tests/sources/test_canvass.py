@@ -147,3 +147,26 @@ def test_a_sound_part_does_not_wait_for_a_bad_ones_lost_supplier(cluster: Cluste
         with known_bug("N8k", "held up"):
             # Storage takes 8 s, and a dead node may cost 10.
             assert time.monotonic() - began < 18, "held up"
+
+
+def test_a_denied_node_borrows_a_sound_part_beside_one_that_nobody_can_read(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"a.bin": os.urandom(4 << 20), "z.bin": os.urandom(48 << 20)})
+
+    def answer(exchange: Exchange) -> object:
+        time.sleep(0.05)
+        return (503, {}, b"") if exchange.path == "/m/a.bin" else served(exchange, cluster.store)
+
+    with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
+        for _ in range(3):
+            cluster.add_agent(store=store.url)
+        denied = cluster.add_agent(store=denying.url)
+        wait_until(lambda: denied.command("status").stdout.startswith("4 nodes"))
+        stuck = denied.spawn("run", ref, "--only=a.bin", "--", "true")
+        wait_until(lambda: sum(it.path == "/m/a.bin" for it in store.log) >= 16)
+        sound, deadline = denied.spawn("run", ref, "--only=z.bin", "--", "true"), time.monotonic() + 70
+        while sound.poll() is None:
+            assert time.monotonic() < deadline, "the sound part is starved"
+            if stuck.poll() is not None:
+                stuck = denied.spawn("run", ref, "--only=a.bin", "--", "true")
+            time.sleep(0.01)
+        assert sound.returncode == 0

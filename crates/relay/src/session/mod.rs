@@ -52,8 +52,6 @@ use crate::{
 
 /// Status, budget and idle inventory are refreshed five times a second.
 const CHORE_TICKS: u32 = 4;
-/// With more versions than this, those that we only plan tick less often, down to a quarter.
-const PROMPT_SESSIONS: usize = 32;
 /// A server has a model and a few adapters.
 const FEW_SESSIONS: usize = 4;
 /// A load of so many chunks may get ten in a millisecond, and rests that long after each turn to take them together.
@@ -189,9 +187,9 @@ impl Session {
                 },
                 _ = ticker.tick() => {
                     is_tick = payer.is_none_or(|payer| self.context.upkeep.allows_tick(payer, ticked));
-                    let ticks = self.context.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
-                    if ticks > 1 && !self.status.loading {
-                        ticker.reset_after(Node::TICK * ticks);
+                    let interval = Node::tick_interval(self.status.loading, self.context.sessions.lock().len());
+                    if interval > Node::TICK {
+                        ticker.reset_after(interval);
                     }
                 }
                 () = std::future::ready(()), if self.lines.hearing.is_behind => {}
@@ -264,6 +262,12 @@ impl Session {
                 match event {
                     Event::Fetched(_, chunk, Outcome::Landed) => self.turns.handle_landed(chunk, now),
                     Event::Fetched(Source::Storage, chunk, Outcome::Failed) => {
+                        self.turns.handle_failed(chunk, now)
+                    }
+                    // Lenders are then our only way to storage.
+                    Event::Fetched(Source::Lender(_), chunk, Outcome::Failed)
+                        if self.context.storage.troubles.storage_for(self.status.version).is_some() =>
+                    {
                         self.turns.handle_failed(chunk, now)
                     }
                     _ => {}

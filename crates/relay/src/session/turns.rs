@@ -56,7 +56,7 @@ impl Turns {
         self.ends_at = self.ends_at.min(now + self.rest);
     }
 
-    /// Our own storage has failed it, for a cause that may pass.
+    /// Our own storage has failed it, or a lender that stands in for that, for a cause that may pass.
     pub fn handle_failed(&mut self, chunk: ChunkId, now: Duration) {
         let since = self.moved_at.min(*self.first_failures.entry(chunk).or_insert(now));
         if now >= since + self.patience() {
