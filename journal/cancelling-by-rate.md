@@ -11,7 +11,7 @@ Promise 5 now has one more sentence. A read may be cancelled and granted afresh 
 
 - **Each node counts the bytes that it gets from storage** (`member/read_meter.rs`), for itself and for others, and for all versions together. So its own queue of reads does not lower the rate, which is where [going by elapsed time](overdue-heads.patch) failed.
   It reports a lower bound. Once a read is 2 s old it also reports an upper bound, which allows for a piece that has come unseen.
-- **Its leader compares them** (`plan/grants/read_rates.rs`), with a node that could take over and has read within 10 s. The slow one is named in the plan. Whoever has a read through it stops that, and it is given no more for 20 s.
+- **Its leader compares them** (`plan/grants/read_rates.rs`), with what a loader that could take over has had of the same version within 10 s. The slow one is named in the plan. Whoever has a read through it stops that, and it is given no more for 20 s. A node cancels each chunk only once.
 - **A sole permit** moves once to a second node, after 2 s and only if over 10 s are left. It comes back unless that node is half as quick again.
 
 This replaced the rule for a way to storage that has fallen (`has_storage_fallen`, `fallen_reader`).
@@ -35,4 +35,4 @@ In the simulator, the tests of P23, N9 and P6i now keep their bound of 10 s of d
 ## What it costs
 
 A cancelled read wastes what had come of it, and what the store had already put into socket buffers, which can be the whole chunk. A node that stays slow is tried again every 20 s, and so wastes that again.
-Each report has one more field. A long load with a single reader changes its reader twice.
+An idle lender is no yardstick, so a sole loader that is slow beside quick lenders still waits for its own reads. Each report has one more field. A long load with a single reader changes its reader twice.

@@ -11,7 +11,8 @@ Paying first had failed before, because each of 32 readers then waited on a 32nd
 - **The coordinator pays when it grants** (`plan/grants/purse.rs`). A chunk that comes back unread is refunded, so stealing costs nothing. Hedges and an inquiry's chunk are paid for too. Readers know nothing of the cap.
 - **One bucket** (`schedule/src/bucket.rs`) serves the versions' orders by weighted fair queueing. An order is one chunk, or a tenth of a second of the cap. The bucket holds half a second.
   A version that has read nothing for 5 s gets only what nobody else wants.
-- **Prices are exact.** A coordinator may have no manifest, so under a cap it asks one loader for the chunks' lengths. Beyond about 500 files, neighbours share their mean.
+- **Prices are exact.** A coordinator may have no manifest, so under a cap it asks one loader for the chunks' lengths. Beyond 8,000 files, neighbours may go by their longest.
+- **Readers and parts take turns** at what little is affordable.
 - **Rollouts yield** ([P26](bugs/P26-rollout-outranks-waiting-servers.md)). While servers wait for a version of over 64 chunks, prefetches have a tenth of the readers and of the cap.
 
 It replaced `with_rates`, the debt, the rate in each permit, each channel's `owed`, and the message that reported bytes read.
@@ -35,5 +36,6 @@ It replaced `with_rates`, the debt, the rate in each permit, each channel's `owe
 
 - Under a cap, a version's first grant waits one more round trip, and then for its first chunk's price. If a chunk is over a minute's worth of the cap, promises 4 and 20 conflict, and the cap now wins.
 - A rollout has three readers of 32 while any server waits for storage, even if storage has room for more.
-- A read that fails halfway is tried again unpaid. Only the rest after each failure limits that.
+- A lender's read that fails halfway is tried again unpaid. Only the rest after each failure limits that.
+- Grants that were paid for during an outage are read at once when it ends: 34 MB in 5 s under a cap of 4 MB/s, where it was 26. The mean since the load began keeps to the cap.
 - A starved load's own reads keep to one reader's share of the cap on every node. That held only for those with a permit.

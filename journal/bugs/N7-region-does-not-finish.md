@@ -30,7 +30,7 @@ The old test gave a hundredth of a core to work that needs 2 CPU-s, and whose id
 
 Counting the coordinator's messages showed that 77% were pings and pongs. A node whose link is choked pinged every line of every version four times a second, to find whose queue it was. A thread that is late looks choked too.
 
-- It now does that on 16 lines, or on 4 for each version if it has many.
+- It now does that on 16 lines once it has over 48, or on 4 for each version if it has many.
 - Among many versions, one of up to 64 chunks is dismissed 250 ms after its last load, for 2 s.
 - The simulator now spaces out its ticks as the agent does, beyond 32 versions. All figures below have that.
 

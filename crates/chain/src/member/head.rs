@@ -45,6 +45,8 @@ pub struct Head {
     pub begun: Vec<ChunkId>,
     /// Reads that we have stopped, for upstreams to supply. They count as read.
     abandoned: ChunkSet,
+    /// Each is cancelled for being outpaced only once, so that however wrong that was, it is read in the end.
+    cancelled: ChunkSet,
     /// Reads in flight that the planner is to know are late, and those of them that it has yet to hear of.
     late: ChunkSet,
     pub newly_late: ChunkSet,
@@ -118,6 +120,7 @@ impl Default for Head {
             granted,
             returned,
             abandoned,
+            cancelled: ChunkSet::default(),
             begun: Vec::new(),
             late: ChunkSet::default(),
             newly_late: ChunkSet::default(),
@@ -176,7 +179,10 @@ impl Head {
             // A slow lender is better than none.
             let may_cancel = source == Source::Storage || !self.needs_lenders();
             for (chunk, asked) in channel.window.chunks().filter(|_| may_cancel) {
-                if lines.waited(asked) >= read_meter::SPAN && self.abandoned.insert(chunk) {
+                if lines.waited(asked) >= read_meter::SPAN
+                    && self.cancelled.insert(chunk)
+                    && self.abandoned.insert(chunk)
+                {
                     lines.act(Action::AbortRead(source, chunk));
                 }
             }
@@ -246,6 +252,7 @@ impl Head {
     pub fn stop(&mut self) {
         self.give_back();
         self.doubted.clear();
+        self.cancelled.clear();
         self.has_let_go = false;
         self.channels.values_mut().for_each(|channel| channel.was_overdue = false);
     }
@@ -259,6 +266,11 @@ impl Head {
     pub fn handle_new_planner(&mut self) {
         self.returned.clear();
         self.newly_late.clone_from(&self.late);
+    }
+
+    /// Bytes a second that our own reads deliver, once one has.
+    pub fn landed_rate(&self, now: Time) -> f64 {
+        self.read_at.map_or(0.0, |_| self.own_reads().0.speed(now))
     }
 
     /// What a whole chunk has lately taken on our own link to storage.

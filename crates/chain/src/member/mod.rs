@@ -33,7 +33,10 @@ use crate::{
     Action, Addr, Budget, Directory, Failure, Inventory, Level, Note, Outcome, Part, Proof, Source, Status,
     Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
-    talk::{Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, Report, Sizes},
+    talk::{
+        Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, ReadRate, Report,
+        Sizes,
+    },
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
     transfer::Uploader,
 };
@@ -239,6 +242,11 @@ impl Member {
         if outcome == Outcome::Landed && (load.downloader.take_outbound(chunk) || was_read_to_go_far) {
             self.uploader.hurry_out(chunk);
         }
+        // Storage may have sent much of it. It goes back as read, so that the next try is paid for.
+        let is_broken_off = (source, &outcome) == (Source::Storage, &Outcome::Failed)
+            && load.has_cap()
+            && !is_spent
+            && self.read_meter.is_flowing(lines.now);
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
@@ -258,6 +266,10 @@ impl Member {
             self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
             self.gained_at = Some(lines.now);
             self.announce(chunk);
+        }
+        if let Some(load) = self.load.as_mut().filter(|_| is_broken_off) {
+            load.head.withdraw(&[chunk].into_iter().collect());
+            self.spend(chunk, lines);
         }
         if is_spent {
             self.doubted_until = Time::ZERO;
@@ -424,7 +436,8 @@ impl Member {
         }
 
         let rate = self.read_meter.tick(self.traffic.read_bytes, self.reads(lines), lines.now);
-        self.follower.set_read_rate(rate);
+        let landed = self.load.as_ref().map_or(0, |load| load.head.landed_rate(lines.now) as u64);
+        self.follower.set_read_rate(rate.map(|it| ReadRate { rate: landed.min(it.rate), ..it }));
         self.cut_off_until.take_if(|(until, _)| *until < lines.now);
         let Traffic { speed, receiving, peaks, is_trickling, may_be_sending, has_fallen, .. } = self.traffic;
         let stats = LinkStats {

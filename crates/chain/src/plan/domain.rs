@@ -256,7 +256,7 @@ impl DomainPlanner {
     fn review_read_rates(&mut self, lines: &mut Lines) {
         let Route { permit, ways, .. } = &self.route;
         let has_sole_permit = permit.heads == 1 && permit.lenders.is_empty() && ways.is_empty();
-        let scope = Scope { lenders: self.stealing.then_some(&permit.lenders), has_sole_permit };
+        let scope = Scope { may_cancel: self.stealing, has_sole_permit };
         for addr in ReadRates::review(&mut self.roster, scope) {
             self.roster.note_outpaced(addr, lines);
         }

@@ -126,7 +126,7 @@ impl FleetPlanner {
     pub fn poll(&mut self, is_tick: bool, seats: &[Addr], lines: &mut Lines) -> bool {
         if is_tick {
             self.roster.tick(lines);
-            let scope = Scope { lenders: None, has_sole_permit: self.share.readers == 1 };
+            let scope = Scope { may_cancel: false, has_sole_permit: self.share.readers == 1 };
             ReadRates::review(&mut self.roster, scope);
         }
         let is_wanted = self.roster.entries.values().any(|entry| entry.state.want != Want::Nothing);

@@ -16,6 +16,8 @@ pub const MAX_ADDRS: usize = 1024;
 pub const MAX_FEW: usize = 64;
 /// More versions than this are listed in several messages.
 pub const MAX_KEYS: usize = 1024;
+/// Of chunks of one length. That is at most 160 kB.
+pub const MAX_RUNS: usize = 1 << 14;
 
 macro_rules! at_most {
     ($name:ident, $most:expr) => {
@@ -43,6 +45,7 @@ macro_rules! at_most {
 at_most!(addrs, MAX_ADDRS);
 at_most!(few, MAX_FEW);
 at_most!(keys, MAX_KEYS);
+at_most!(runs, MAX_RUNS);
 
 /// The sites that a domain lies in. A planner keeps their names, and recurses once for each.
 pub mod site {

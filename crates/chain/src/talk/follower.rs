@@ -205,9 +205,10 @@ impl Follower {
     /// The same for a quarter.
     pub fn set_read_rate(&mut self, new: Option<ReadRate>) {
         let flags = |it: ReadRate| (it.is_timed, it.is_fresh, it.at_most.map(|most| most.has_paused));
-        let rate = |it: ReadRate| it.at_most.map_or(it.rate, |most| most.rate);
+        let rates = |it: ReadRate| [it.rate, it.at_most.map_or(0, |most| most.rate)];
         let is_known = self.reported_rate.zip(new).is_some_and(|(old, new)| {
-            flags(old) == flags(new) && rate(old).abs_diff(rate(new)) <= rate(old) / 4
+            flags(old) == flags(new)
+                && std::iter::zip(rates(old), rates(new)).all(|(old, new)| old.abs_diff(new) <= old / 4)
         });
         if !is_known {
             (self.reported_rate, self.news.read_rate) = (new, new);

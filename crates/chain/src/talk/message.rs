@@ -312,10 +312,10 @@ pub struct Report {
     pub ask_of: Part,
 }
 
-/// Bytes a second that a follower gets from storage, for itself or for others, and for all versions together.
+/// Bytes a second that a follower gets from storage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReadRate {
-    /// Over its last seconds of reading.
+    /// Over its last seconds of reading, and no more than this version's chunks show. Others may lie in quicker places.
     pub rate: u64,
     pub at_most: Option<AtMost>,
     /// It has read for long enough that the rate is no understatement.
@@ -324,7 +324,7 @@ pub struct ReadRate {
     pub is_fresh: bool,
 }
 
-/// A read has lately run for 2 s, while all of them together got no more than this.
+/// A read has lately run for 2 s, while all its reads, for any node and version, got no more than this.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AtMost {
     pub rate: u64,

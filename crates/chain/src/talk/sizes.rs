@@ -3,28 +3,24 @@
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
 
-use super::bounds::{self, MAX_KEYS};
+use super::bounds::{self, MAX_RUNS};
 
-/// Runs of chunks: where each ends, and their length. With very many files, neighbouring runs share their mean.
+/// Runs of chunks: where each ends, and their length. With very many files, neighbouring runs go by their longest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sizes(#[serde(with = "bounds::keys")] Vec<(ChunkId, u32)>);
+pub struct Sizes(#[serde(with = "bounds::runs")] Vec<(ChunkId, u32)>);
 
 impl Sizes {
     pub fn new(manifest: &Manifest) -> Self {
-        // Each one's chunks, and their bytes.
-        let mut runs = Vec::<(u32, u64)>::new();
-        let whole = u64::from(manifest.chunk_bytes());
+        let (mut runs, mut end, whole) = (Vec::new(), 0, manifest.chunk_bytes());
         for size in manifest.files().iter().map(|file| file.size) {
-            runs.extend((size >= whole).then_some(((size / whole) as u32, size - size % whole)));
-            runs.extend((size % whole > 0).then_some((1, size % whole)));
+            let (count, rest) = ((size / u64::from(whole)) as u32, (size % u64::from(whole)) as u32);
+            for (count, len) in [(count, whole), (u32::from(rest > 0), rest)] {
+                end += count;
+                runs.extend((count > 0).then_some((end, len)));
+            }
         }
-        let mut end = 0;
-        let merge = |runs: &[(u32, u64)]| {
-            let (count, bytes) = runs.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-            end += count;
-            (end, bytes.div_ceil(count.into()) as u32)
-        };
-        Self(runs.chunks(runs.len().div_ceil(MAX_KEYS).max(1)).map(merge).collect())
+        let merge = |runs: &[(ChunkId, u32)]| runs.iter().fold((0, 0), |all, it| (it.0, it.1.max(all.1)));
+        Self(runs.chunks(runs.len().div_ceil(MAX_RUNS).max(1)).map(merge).collect())
     }
 
     pub fn of(&self, chunk: ChunkId) -> u64 {
@@ -39,18 +35,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lengths_are_exact_for_few_files_and_add_up_for_many() {
+    fn lengths_are_exact_for_few_files_and_never_too_short_for_many() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for count in [0, 1, 500, 20_000] {
+        for count in [0, 1, 8000, 40_000] {
             let file =
                 |number| FileEntry { path: format!("{number:05}"), size: rng.u64(..5000) >> rng.u32(..12) };
             let files = Vec::from_iter((0..count).map(file));
             let chunks = files.iter().map(|it| it.size.div_ceil(1024)).sum::<u64>() as u32;
             let manifest = Manifest::new(1024, files, vec![Digest::of(b""); chunks as usize]).unwrap();
             let sizes = Sizes::new(&manifest);
-            let over = (0..chunks).map(|it| sizes.of(it)).sum::<u64>() - manifest.total_bytes();
-            assert!(sizes.0.len() <= MAX_KEYS && over <= chunks.into());
-            assert!(count > 500 || (0..chunks).all(|it| sizes.of(it) == u64::from(manifest.chunk(it).len)));
+            let over = |chunk| sizes.of(chunk) - u64::from(manifest.chunk(chunk).len);
+            let over: u64 = (0..chunks).map(over).sum();
+            assert!(sizes.0.len() <= MAX_RUNS && (over == 0 || count > 8000));
         }
     }
 }

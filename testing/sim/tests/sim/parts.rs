@@ -110,6 +110,21 @@ fn idle_agents_leave_a_denied_part_a_fortieth_of_the_cap() {
 }
 
 #[test]
+fn parts_take_turns_at_a_cap() {
+    for shape in [&[1, 1][..], &[2]] {
+        for [large, small] in [[0, 1], [1, 0]] {
+            let mut scenario = racks(shape);
+            scenario.fleet.max_storage_rate = Some(1_000_000);
+            for report in play(scenario.at(0.1, load_part(large, 0..300)).at(2.0, load_part(small, 384..400)))
+            {
+                // It takes 2 s of the cap, and the other 37.
+                assert!(report.waits.iter().any(|it| it.host == small && it.took.as_secs() < 8), "{report}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_part_that_only_another_rack_can_read_outlasts_a_mates_hopeless_one() {
     let scenario = racks(&[2, 2])
         .at(0.0, crate::for_good(Who::All, Fault::Lacks(3)))

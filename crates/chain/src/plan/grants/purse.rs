@@ -7,10 +7,10 @@ use std::mem;
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    Action, Request, Time, lot,
+    Action, Part, Request, Time, lot,
     plan::roster::{Roster, entry::Reach},
     talk::{Command, Lines, Sizes},
-    timing::{ANSWER, BEAT, DEAD},
+    timing::{BEAT, DEAD, IDLE_BEAT},
 };
 
 /// An order is for a chunk, or for at most this much of the cap, in seconds.
@@ -24,6 +24,10 @@ pub struct Purse {
     sizes: Option<Sizes>,
     asked_sizes: Option<Time>,
     credit: u64,
+    /// With no cap there are none.
+    pub purchases: usize,
+    /// The slice that was last bought of, and the one that is on offer.
+    turn: (usize, usize),
     /// Granted, and to be refunded if they come back.
     paid: ChunkSet,
     /// Any loader may be reading this one for an inquiry, so it stays paid.
@@ -76,10 +80,20 @@ impl Purse {
             let returned = self.paid.common(&roster.grants.pool).without(&self.checked);
             self.paid.remove_all(&returned);
             self.credit = returned.iter().fold(self.credit, |sum, it| sum.saturating_add(sizes.of(it)));
-        } else if self.cap.is_some() && self.asked_sizes.is_none_or(|at| at + ANSWER <= lines.now) {
+        } else if self.cap.is_some() && self.asked_sizes.is_none_or(|at| at + IDLE_BEAT <= lines.now) {
             let is_first = self.asked_sizes.is_none();
             self.asked_sizes = ask_for_sizes(roster, is_first, lines).then_some(lines.now);
         }
+    }
+
+    /// Those of the `free` chunks whose slice is next. Only a few may be affordable, and each part must get on.
+    pub fn in_turn(&mut self, slices: &[Part], free: ChunkSet) -> ChunkSet {
+        let order = (1..=slices.len()).map(|step| (self.turn.0 + step) % slices.len());
+        let Some(next) = order.filter(|_| self.cap.is_some()).find(|&at| slices[at].count(&free) > 0) else {
+            return free;
+        };
+        self.turn.1 = next;
+        slices[next].select(free)
     }
 
     /// Pays for as many of these as it can, `first` ones first, and returns them.
@@ -98,6 +112,9 @@ impl Purse {
                 }
                 short => short.get_or_insert((price, 0)).1 += price,
             }
+        }
+        if !bought.is_empty() {
+            (self.purchases, self.turn.0) = (self.purchases + 1, self.turn.1);
         }
         self.paid.add_all(&bought);
         bought

@@ -27,9 +27,9 @@ pub struct ReadRates {
 
 /// Those among whom reads can move.
 #[derive(Clone, Copy)]
-pub struct Scope<'a> {
-    /// The lenders that a domain may use, if its members' reads may be cancelled.
-    pub lenders: Option<&'a [Addr]>,
+pub struct Scope {
+    /// They are the members of a domain, and stealing is on.
+    pub may_cancel: bool,
     /// The version has one reader, and it is this planner's to choose.
     pub has_sole_permit: bool,
 }
@@ -57,7 +57,7 @@ impl ReadRates {
     /// Plans are made again if anything has changed. Returns those who are newly outpaced.
     pub fn review(roster: &mut Roster, scope: Scope) -> Vec<Addr> {
         let outpaced =
-            scope.lenders.map(|it| roster.read_rates.find_outpaced(roster, it)).unwrap_or_default();
+            if scope.may_cancel { roster.read_rates.find_outpaced(roster) } else { BTreeSet::new() };
         let passed_over =
             if scope.has_sole_permit { roster.read_rates.pass_over(roster) } else { BTreeSet::new() };
         let it = &mut roster.read_rates;
@@ -71,10 +71,9 @@ impl ReadRates {
         self.rates.iter().filter_map(|(addr, &rate)| Some((roster.entries.get(addr)?, rate)))
     }
 
-    fn find_outpaced(&self, roster: &Roster, lenders: &[Addr]) -> BTreeSet<Addr> {
-        let could_replace = |quick: &Entry, slow: &Entry| match is_reader(quick) {
-            true => !slow.is_loading() || quick.state.part.covers(&slow.state.part),
-            false => quick.is_able() && !quick.state.lenders.is_empty() && lenders.contains(&quick.addr),
+    fn find_outpaced(&self, roster: &Roster) -> BTreeSet<Addr> {
+        let could_replace = |quick: &Entry, slow: &Entry| {
+            is_reader(quick) && (!slow.is_loading() || quick.state.part.covers(&slow.state.part))
         };
         let is_outpaced = |slow: &Entry, most: AtMost| {
             // One that pauses may be waiting behind the others, so they must have finished.

@@ -49,6 +49,8 @@ struct Reader {
     robbed: Option<Time>,
     /// When it last gave chunks back. The latest is served last, so that those go to another.
     returned: Time,
+    /// How many grants had been bought when its last was.
+    served: usize,
 }
 
 impl Reader {
@@ -222,13 +224,13 @@ impl GrantTable {
                 askers.push((addr, reader, held));
             }
         }
-        // Under a cap there may be only one chunk to give, and an idle reader begins it soonest.
-        askers.sort_by_key(|(_, reader, _)| (reader.returned, reader.granted.len()));
+        // Under a cap there may be only one chunk to give, so readers take turns, and so do slices.
+        askers.sort_by_key(|(_, reader, _)| (reader.served, reader.returned, reader.granted.len()));
         for (addr, reader, held) in askers {
             let free = reader.part.select(self.pool.without(&held));
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
             let more = reader.asked as usize - chunks.len() as usize;
-            let rest = free.without(&self.first);
+            let rest = purse.in_turn(&self.slices, free.without(&self.first));
             let ahead = Some(rest.without(&ChunkSet::all(self.start))).filter(|it| !it.is_empty());
             chunks.add_all(&abreast(&self.slices, &ahead.unwrap_or(rest), more));
             if chunks.is_empty() {
@@ -237,7 +239,7 @@ impl GrantTable {
             let chunks = purse.buy(chunks, &self.first);
             if !chunks.is_empty() {
                 self.pool.remove_all(&chunks);
-                reader.asked = 0;
+                (reader.asked, reader.served) = (0, purse.purchases);
                 reader.granted.add_all(&chunks);
                 commands.push((addr, Command::Grant(chunks)));
             }

@@ -13,6 +13,8 @@ use crate::{
 const MAX_SHARED: usize = 16;
 /// The same for each version, on a thread that has many.
 const MAX_WATCHED_OF_MANY: usize = 4;
+/// More than the planner of a rack has.
+const MANY_LINES: usize = 48;
 
 impl Lines {
     /// Of the lines that have reached their peers. One from a caller, who has no name, can only show that we are far away.
@@ -57,7 +59,11 @@ impl Lines {
     /// While our link is choked, so many lines are pinged every beat to show whose queue it is. A thread that is late
     /// looks choked too, so this must not grow with the fleet.
     pub(super) fn most_watched(&self) -> usize {
-        if self.may_be_busy(Level::Fleet) { MAX_WATCHED_OF_MANY } else { MAX_SHARED }
+        match () {
+            _ if self.may_be_busy(Level::Fleet) => MAX_WATCHED_OF_MANY,
+            _ if self.conns.len() > MANY_LINES => MAX_SHARED,
+            _ => MANY_LINES,
+        }
     }
 
     /// A cut makes every peer late, as a jam does. But a queue lets something through: a word, or the bytes of a chunk.
