@@ -37,6 +37,17 @@ These are simulated, and the limit is 51.2 s. The first row is the mean of four 
 That is 1.11 limits, and 1.20 with faults. Reading 12, 24 or 50 chunks ahead gave 56.6 or 56.7 s too.
 The last row matters when an exporter fails after it has a chunk, since its lane then moves further round. It is also the simpler rule.
 
+Elsewhere the rules gain little. These are simulated without and with them: the slowest, and then the median.
+
+| | without | with |
+| --- | --- | --- |
+| 2,000 servers in 333 racks, one seed (`storage`, `large target`) | 24.1, 20.8 | 24.1, 22.1 |
+| the same with faults | 40.7, 24.6 | 40.6, 22.3 |
+| 188 servers in 32 racks, one seed: together; over 40 s; with faults | 23.7; 20.7; 32.1 | 23.6; 21.1; 31.4 |
+| 60 racks of one to six, with 490 chunks, means of 16 seeds | 61.4, 57.9 | 63.1, 57.6 |
+
+In the second row, servers behind a thinned uplink count as healthy, and need 25.6 s for it alone. We did not trace the slowest. The last row's means hang on three runs of [N300](bugs/N300-slow-verdict-fulfils-itself.md), and its middle seeds took 59.6 and 59.5 s.
+
 ## What lost
 
 Unless said otherwise, these are of 100 hosts and half the model, on two seeds. Beside them, the first rule alone took 29.7 s, for 30.1 before.
@@ -48,6 +59,7 @@ Unless said otherwise, these are of 100 hosts and half the model, on two seeds. 
 | Import the newest first | 30.0 s. |
 | One more chunk in each window | 29.7 s, and longer stays. |
 | A head first reads the granted chunk whose exporter is nearest | Nothing, since its grant comes before its lane does. With 400 hosts, and heads made to wait for their lanes, it gained 0.2 to 0.4 s, and the wait cost 0.5. |
+| The schedule ends each version sooner by eight chunks for each hop of its way round ([patch](way-round.patch)) | 400 servers on 20 models took 61.3 s for 60.7, and their median 32.6 for 31.5, over six seeds. The first two seeds had gained 1.8 s. |
 | The exporter fetches straight from the reader | Not built. The reader would send 3% more than its link has room for. |
 | Both rules in every fleet | With three racks, a third of all chunks go first, and a test of a bucket's jitter missed its limit. Three other tests of time failed in 1 to 3 of their rounds. |
 | Both rules from 8 domains and 128 chunks a hop | Fleets of 30 racks gained up to 2.5%, but four shapes of 12 or 24 racks lost 2 to 5%, which may be noise. A late rack with half of the heads put off its first files, and its engines took 55.7 s for a limit of 51. Hence the two heads. |
@@ -78,14 +90,17 @@ Eight versions with one server each then took turns. Each had up to 25 readers f
 | they share by what they have left | 55.5, 55.3, 55.6 | 30.6, 30.5, 31.9 |
 | the same, with twice that share | 58.2 | 31.6 |
 | the same, for two servers too | 55.5 | 33.6 |
-| **by what they have left, but far smaller ones go first** | 55.5, 56.4, 56.0 | 31.6, 31.1, **33.2** |
+| by what they have left, but far smaller ones go first | 55.5, 56.4, 56.0 | 31.6, 31.1, **33.2** |
+| **the same, from four such versions on** | 54.9, 56.3, 55.5 | **32.0, 34.2, 34.3** |
+| that again | 55.1, 55.2, 55.1 | 31.2, **33.5, 33.3** |
+| 0.4.0, beside those three, on the same seeds | **59.8, 60.7, 60.3** | 31.5, **32.9, 32.1** |
 
-The last keeps a small model from waiting for its large neighbours. It now applies from four such versions on, which these runs had until their last seconds.
+Far smaller ones go first so that they need not wait for their large neighbours. The median misses its limit on some seeds, as it did, and may be half a second worse.
 **It costs** those servers their turns: the first of them ends later, and the last sooner. The quarter more CPU is not won back.
 
 ## Loads that trickle into thin uplinks: a miss
 
-The simulator shows the 25 s (`shapes`, `thin: trickling`). The loads end after 21 s, and the rest is engines that wait for early files.
+Real agents still take 25.1 s, and the simulator shows that too (`shapes`, `thin: trickling`). The loads end after 21 s, and the rest is engines that wait for early files.
 A rack that comes L seconds late either keeps its order, and those beyond it wait L, or gives way, and its own engines have 6.4 s of reading left at the end, less L.
 So a ring through every rack needs 16 + 3.2 s at the worst L, before any overhead, and 20 s is out of its reach.
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use chainload_abilities::known_bug;
+
 use super::*;
 
 /// A floor is 25 s, and a chunk takes a link a tenth of a second. Storage needs 8 s.
@@ -25,4 +27,14 @@ fn every_chunk_is_read_and_leaves_its_rack_in_time_to_get_round() {
 #[test]
 fn the_last_files_of_an_early_load_do_not_stay_in_the_racks_that_read_them() {
     assert_no_chunk_is_left_behind(Some(96e6));
+}
+
+/// Its mate has the lanes meanwhile, and no upload left to show that its link has healed.
+#[test]
+fn a_node_that_was_slow_for_a_moment_in_a_rack_of_two_catches_up() {
+    let model = Model { bytes: 1_000_000_000, files: 5, chunk_bytes: 4 << 20 };
+    let scenario = Scenario::new(Fleet::larkspur(vec![2; 6], 312.5), model).at(0.0, LOAD_ALL);
+    let reports = play(scenario.at(4.0, for_seconds(3.0, Who::Host(5), Fault::Slow(0.2))));
+    let slowest = reports.iter().map(|it| it.slowest(true)).fold(0.0, f64::max);
+    known_bug("N300", "held up", || assert!(slowest < 35.0, "held up for {slowest} s"));
 }
