@@ -22,6 +22,7 @@ What is left is chance: of 400 first reads among 490 chunks, 129 are of a chunk 
 
 - With `--early`, every agent first reads the small files. Where those were a whole chunk, the fleet read 1.77 copies in 1.13 limits.
 - A registry that stays away keeps storage full, at about a copy every 16 s. Nothing on one agent can prevent that.
+- The caution ends after 30 s. Slow reads may only show a far store, and one read at a time made a truly lone agent 20 times slower there.
 - To wait 45 s instead of 30 would pass this case and no later one, and break promise 141.
 - To drop all reads at the meeting would waste 0.62 copies at 40 s, by arithmetic, since most are nearly done.
 
@@ -61,5 +62,5 @@ An agent chooses its leases' numbers, so it renews them before it has heard of t
 
 ## A directory
 
-With 500 agents in a domain, a poll opened 500 entries, and now opens 17. See [S304](bugs/S304-directory-costs-the-square.md).
+With 500 agents in a domain, a poll opened 500 entries, and now opens 25. See [S304](bugs/S304-directory-costs-the-square.md).
 Cards in the files' names would spare the first reading too, but agents of 0.4.0 could not share such a directory.

@@ -7,4 +7,6 @@ Status: fixed
 went into the domain's pool, which the fleet planner had never granted and could not withdraw. Those chunks were read half a minute later, though other domains held them.
 **Fix.** `member/lone.rs`, and `brought` in `plan/domain.rs`. [The design and its figures](../late-registries.md#agents-that-go-alone).
 **Test.** `testing/sim/tests/sim/lone_agents.rs`.
-**Cost.** An agent that never hears from its registry, and whose reads take over 2 s, loads up to three times slower. Its `--early` engine gets the weights from a random place on.
+**Cost.** An agent that never hears from its registry, and whose reads take over 2 s, loses up to 30 s in each load. Its `--early` engine gets the weights from a random place on.
+**Review,** by a model. The first fix kept to one read at a time for good, which made a lone agent 20 times slower on a store whose first bytes are 2.2 s late. The caution now ends after 30 s
+(`a_lone_agent_soon_makes_up_for_a_store_whose_first_bytes_are_late`).

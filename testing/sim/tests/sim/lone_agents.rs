@@ -1,6 +1,6 @@
 //! Blank agents that give up on the registry, and later meet.
 
-use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Who, run};
+use chainload_sim::{Bucket, Fault, Fleet, Model, Report, Scenario, Time, Who, run};
 
 use crate::{LOAD_ALL, for_good, for_seconds};
 
@@ -40,4 +40,14 @@ fn lone_agents_finish_if_the_registry_never_comes() {
     let report =
         run(&blank_fleet(5).at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.0, LOAD_ALL), false).unwrap();
     assert_eq!(report.waits.len(), HOSTS);
+}
+
+#[test]
+fn a_lone_agent_soon_makes_up_for_a_store_whose_first_bytes_are_late() {
+    let first_byte = (Time::from_millis(2200), Time::from_millis(2300));
+    let bucket = Some(Bucket { first_byte, late_share: 0.0, ..Bucket::USUAL });
+    let fleet = Fleet { cold_agents: true, bucket, ..Fleet::larkspur(vec![1], 1000.0) };
+    let scenario = Scenario::new(fleet, Model { bytes: 160 << 17, files: 5, chunk_bytes: 1 << 17 });
+    let report = run(&scenario.at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.0, LOAD_ALL), false).unwrap();
+    assert!(report.slowest(true).max(report.slowest(false)) < 120.0, "{report}");
 }
