@@ -63,12 +63,9 @@ impl Config {
         }
         let named = (self.node.as_str(), 0).to_socket_addrs().into_iter().flatten().map(|addr| addr.ip());
         let named = Vec::from_iter(named.filter(|ip| !ip.is_loopback() && ip.is_ipv4() == bound.is_ipv4()));
-        let own = Vec::from_iter(interfaces::all().iter().map(|it| (it.ip(), interfaces::leads_out(it))));
+        let own = Vec::from_iter(interfaces::all().iter().map(interfaces::Own::of));
         let (ip, doubt) = interfaces::choose(&named, &own).with_context(|| {
-            let found = named.first().map_or("no address that peers can reach".into(), |ip| {
-                format!("{ip}, which this machine does not have")
-            });
-            format!("{} resolves to {found}; give --advertise IP:PORT", self.node)
+            format!("{} resolves to no address that peers can reach; give --advertise IP:PORT", self.node)
         })?;
         if let Some(doubt) = doubt {
             tracing::warn!("peers are told to call {ip}, but {doubt}; give --advertise IP:PORT");

@@ -46,18 +46,59 @@ pub fn addresses_that_lead_out() -> Vec<(IpAddr, String)> {
     found.into_iter().map(|it| (it.ip(), it.name)).collect()
 }
 
-/// Which of a name's addresses to advertise, and why peers may not reach it. One that is not ours may be a NAT's, or be
-/// stale, and only the operator knows which. `interfaces` is empty if they cannot be listed.
-pub fn choose(named: &[IpAddr], interfaces: &[(IpAddr, bool)]) -> Option<(IpAddr, Option<&'static str>)> {
-    let ours = |leads_out| {
-        named.iter().filter(move |&&ip| interfaces.is_empty() || interfaces.contains(&(ip, leads_out)))
+/// One of the machine's addresses.
+#[derive(Clone, Copy)]
+pub struct Own {
+    ip: IpAddr,
+    prefix: u8,
+    leads_out: bool,
+}
+
+impl Own {
+    pub fn of(interface: &Interface) -> Self {
+        Self { ip: interface.ip(), prefix: prefix_of(interface), leads_out: leads_out(interface) }
+    }
+
+    fn shares_subnet_with(&self, other: IpAddr) -> bool {
+        let alike = match (self.ip, other) {
+            (IpAddr::V4(own), IpAddr::V4(other)) => (own.to_bits() ^ other.to_bits()).leading_zeros(),
+            (IpAddr::V6(own), IpAddr::V6(other)) => (own.to_bits() ^ other.to_bits()).leading_zeros(),
+            _ => return false,
+        };
+        alike >= self.prefix.into()
+    }
+}
+
+fn prefix_of(interface: &Interface) -> u8 {
+    match &interface.addr {
+        IfAddr::V4(it) => it.prefixlen,
+        IfAddr::V6(it) => it.prefixlen,
+    }
+}
+
+/// Which address to advertise for a name that has these, and why peers may not reach it.
+///
+/// One that is not ours is stale if it lies in a subnet of ours. Elsewhere it may be a NAT's, or have yet to be assigned.
+pub fn choose(named: &[IpAddr], own: &[Own]) -> Option<(IpAddr, Option<&'static str>)> {
+    let having = |leads_out: Option<bool>| {
+        named
+            .iter()
+            .copied()
+            .filter(move |&ip| own.iter().find(|it| it.ip == ip).map(|it| it.leads_out) == leads_out)
     };
-    Some(match ours(true).next() {
-        Some(&ip) => {
-            (ip, ours(true).any(|&it| it != ip).then_some("this node's name has other addresses too"))
-        }
-        None => (*ours(false).next()?, Some("it belongs to an interface that leads only to this machine")),
-    })
+    if let Some(ip) = having(Some(true)).next() {
+        return Some((
+            ip,
+            having(Some(true)).any(|it| it != ip).then_some("this node's name has other addresses too"),
+        ));
+    }
+    let renewed = own.iter().find(|it| it.leads_out && having(None).any(|ip| it.shares_subnet_with(ip)));
+    let (ip, doubt) = match (renewed, having(None).next()) {
+        (Some(own), _) => (own.ip, "this node's name has another address of that subnet"),
+        (None, Some(ip)) => (ip, "this machine does not have that address"),
+        (None, None) => (*named.first()?, "it belongs to an interface that leads only to this machine"),
+    };
+    Some((ip, Some(doubt)))
 }
 
 /// Listens on the named cards. One that is missing or has no address is left out, since it may have died.
@@ -82,10 +123,7 @@ pub fn open(names: &[String], listener: &mut Listener, node: SocketAddr) -> anyh
             continue;
         };
         let addr = SocketAddr::new(interface.ip(), listener.local_addr().port());
-        let prefix = match &interface.addr {
-            IfAddr::V4(it) => it.prefixlen,
-            IfAddr::V6(it) => it.prefixlen,
-        };
+        let prefix = prefix_of(interface);
         let card = Card::new(name.clone(), Endpoint { addr, numa_node: numa_node(name) }, prefix);
         if cards.iter().all(|it| it.name != *name) {
             match listener.listen_on(&card, node) {
@@ -160,15 +198,18 @@ fn number(path: impl AsRef<Path>) -> Option<u64> {
 #[test]
 fn a_container_bridge_is_advertised_only_for_want_of_another_address_and_never_in_silence() {
     let [bridge, card, other] = [1, 2, 3].map(|it| IpAddr::from([192, 0, 2, it]));
-    let choose =
-        |named| choose(named, &[(bridge, false), (card, true)]).map(|(ip, doubt)| (ip, doubt.is_some()));
+    let own = [(bridge, false), (card, true)].map(|(ip, leads_out)| Own { ip, prefix: 32, leads_out });
+    let choose = |named| choose(named, &own).map(|(ip, doubt)| (ip, doubt.is_some()));
     let named = [&[bridge, card, card][..], &[bridge], &[other, card], &[]];
     assert_eq!(named.map(choose), [Some((card, false)), Some((bridge, true)), Some((card, false)), None]);
 }
 
 #[test]
-fn an_address_that_the_machine_is_known_not_to_have_is_never_advertised() {
-    let [stale, card] = [1, 2].map(|it| IpAddr::from([192, 0, 2, it]));
-    assert_eq!(choose(&[stale], &[(card, true)]), None);
-    assert_eq!(choose(&[stale], &[]), Some((stale, None)));
+fn a_stale_address_gives_way_to_ours_of_that_subnet_and_any_other_stands_with_a_warning() {
+    let [stale, card, nat] = [[192, 0, 2, 1], [192, 0, 2, 2], [198, 51, 100, 1]].map(IpAddr::from);
+    let own = [Own { ip: card, prefix: 24, leads_out: true }];
+    let choose = |ip, own| choose(&[ip], own).map(|(ip, doubt)| (ip, doubt.is_some()));
+    assert_eq!(choose(stale, &own), Some((card, true)));
+    assert_eq!(choose(nat, &own), Some((nat, true)));
+    assert_eq!(choose(stale, &[]), Some((stale, true)), "an agent with no network must serve its cache");
 }
