@@ -9,3 +9,4 @@ so a slow etcd was also made to register its whole fleet again. TLS had 2.5 s.
 [The design and its figures](../late-registries.md#etcd).
 **Test.** The first four in `crates/registry/tests/registry/late.rs`.
 **Cost.** An agent moves away from a silent member of etcd half a second later.
+**Review,** by a model. `Rivals` at first kept the certificates of the session's start, so after a new CA no rival could connect, and a silent connection was never left. They are read for each try now. No test in the project shows that.

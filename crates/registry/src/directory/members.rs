@@ -35,7 +35,8 @@ const MARK_EVERY: Duration = Duration::from_secs(60);
 const SEAT_WATCHERS: usize = 3;
 /// The others read only this many of the most senior seats: enough to find the fleet's planner.
 const SEATS_FOR_JUNIORS: usize = 8;
-/// In each poll an agent checks this many of the most senior, and of those just before it.
+/// In each poll an agent checks this many of the most senior, of those just before it, and of the rest in turn.
+/// The last is for a dead agent whose neighbours are of an earlier release, and delete nothing.
 const WATCHED: usize = 8;
 
 static MACHINE: LazyLock<String> =
@@ -63,8 +64,13 @@ pub struct Places {
     seats: Known,
 }
 
-/// The living of one folder as of the last poll, by path and inode.
-type Known = HashMap<(PathBuf, u64), Peer>;
+/// One folder as of the last poll.
+#[derive(Default)]
+struct Known {
+    /// By path and inode.
+    living: HashMap<(PathBuf, u64), Peer>,
+    polls: usize,
+}
 
 struct Entry {
     path: PathBuf,
@@ -201,6 +207,8 @@ impl<'a> Look<'a> {
 
     /// All that are alive in a folder, as far as we and their neighbours have seen.
     fn follow(&self, folder: &Path, own: Option<&Entry>, known: &mut Known) -> io::Result<Vec<Peer>> {
+        let Known { living: known, polls } = known;
+        *polls += 1;
         let mut keys = Vec::from_iter(entries_in(folder)?.iter().map(|it| (it.path(), it.ino())));
         keys.sort();
         let last = keys.iter().filter_map(|it| number_of(&it.0)).max();
@@ -209,6 +217,7 @@ impl<'a> Look<'a> {
         // Nobody may delete the highest number, so that numbers keep rising. So everybody checks it.
         let mut due =
             Vec::from_iter(keys.iter().filter(|it| !known.contains_key(it) || number_of(&it.0) == last));
+        due.extend(keys.iter().cycle().skip((own + *polls * WATCHED) % keys.len().max(1)).take(WATCHED));
         let (mut checked, mut reach) = (HashSet::new(), WATCHED);
         // Beyond one that has died there may be any number, which nobody is left to check.
         loop {

@@ -32,7 +32,7 @@ const READ_AT_ONCE: usize = 100;
 #[async_trait]
 impl Driver for Etcd {
     fn addresses(&self) -> Vec<String> {
-        self.config.endpoints.clone()
+        self.members.config.endpoints.clone()
     }
 
     async fn take_part(&self, me: &Peer, reporter: &Reporter) {

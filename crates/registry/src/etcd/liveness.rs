@@ -3,7 +3,10 @@
 use std::{
     convert::Infallible,
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -14,10 +17,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{Code, Status, Streaming, transport::Endpoint};
+use tonic::{Code, Status, Streaming};
 
 use super::{
-    Etcd, PATIENCE,
+    Etcd, Members, PATIENCE,
     client::{Client, GRANT, RENEW, ask, is_silence, within},
     messages::{Grant, Lease, LeaseId},
 };
@@ -105,7 +108,7 @@ impl Leases {
 /// To move costs etcd a registration. So a fleet stays with an etcd that is slow for everybody, and leaves a connection
 /// only when a new one is quicker.
 pub struct Rivals {
-    pub endpoints: Vec<Endpoint>,
+    pub(super) members: Arc<Members>,
     pub reporter: Reporter,
     pub has_warned: AtomicBool,
 }
@@ -125,7 +128,7 @@ impl Rivals {
             tracing::warn!(cause = "it is late", "etcd is unavailable; keeping the peers last known");
         }
         let find_another = async {
-            while find_member(&self.endpoints, None).await.is_none() {
+            while find_member(&self.members, None).await.is_none() {
                 sleep(PATIENCE.mul_f64(fastrand::f64() / 2.0)).await;
             }
             // etcd may have just caught up, for all.
@@ -185,7 +188,7 @@ impl Etcd {
             if reporter.set_stalled(is_stalled) != is_stalled && is_stalled {
                 tracing::warn!("our etcd member answers no reads; keeping the peers and rollouts last known");
             }
-            if is_stalled && let Some(other) = find_member(&self.endpoints().await, Some(at)).await {
+            if is_stalled && let Some(other) = find_member(&self.members, Some(at)).await {
                 return other;
             }
             sleep(PROBE_EVERY).await;
@@ -194,7 +197,8 @@ impl Etcd {
 }
 
 /// The first that answers promptly on a new connection.
-async fn find_member(endpoints: &[Endpoint], besides: Option<usize>) -> Option<usize> {
+async fn find_member(members: &Members, besides: Option<usize>) -> Option<usize> {
+    let endpoints = members.endpoints().await;
     let tries =
         endpoints.chunks(1).enumerate().filter(|&(at, _)| Some(at) != besides).map(async |(at, one)| {
             let (client, _) = within(PATIENCE, Client::connect(one, 0, PATIENCE)).await.ok()?;

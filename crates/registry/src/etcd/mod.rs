@@ -58,11 +58,16 @@ pub struct EtcdConfig {
     pub login: Option<EtcdLogin>,
 }
 
-pub struct Etcd {
+/// How to reach them.
+struct Members {
     config: EtcdConfig,
     /// As they were at the start.
     endpoints: Vec<Endpoint>,
     rereading: Errand<Result<Vec<Endpoint>, String>>,
+}
+
+pub struct Etcd {
+    members: Arc<Members>,
     login: Option<Login>,
     /// The endpoint to try first: the one in use, or the one after the last that failed.
     favourite: AtomicUsize,
@@ -85,9 +90,7 @@ impl Etcd {
         let favourite = fastrand::usize(..endpoints.len()).into();
         let login = config.login.clone().map(Login::new);
         Ok(Self {
-            config,
-            endpoints,
-            rereading: Errand::default(),
+            members: Arc::new(Members { config, endpoints, rereading: Errand::default() }),
             login,
             favourite,
             leases: Mutex::default(),
@@ -97,22 +100,8 @@ impl Etcd {
         })
     }
 
-    /// Certificates are read for each connection, so that new ones need no restart.
-    async fn endpoints(&self) -> Vec<Endpoint> {
-        if self.endpoints.iter().all(|endpoint| endpoint.uri().scheme_str() == Some("http")) {
-            return self.endpoints.clone();
-        }
-        let config = self.config.clone();
-        let reread = self.rereading.run(move || config.endpoints().map_err(|error| error.to_string()));
-        let reread = tokio::time::timeout(CERTIFICATE_TIMEOUT, reread).await.ok().flatten();
-        reread.unwrap_or_else(|| Err("they cannot be read in time".into())).unwrap_or_else(|error| {
-            tracing::warn!(%error, "using the certificates that were read at the start");
-            self.endpoints.clone()
-        })
-    }
-
     async fn connect(&self, patience: Duration) -> Result<(Client, usize), Status> {
-        Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await
+        Client::connect(&self.members.endpoints().await, self.favourite.load(Relaxed), patience).await
     }
 
     async fn admit(&self, client: &mut Client) -> Result<(), Status> {
@@ -153,7 +142,7 @@ impl Etcd {
         self.favourite.store(at, Relaxed);
         let mut admitted = self.admit(&mut client).await;
         client.rivals = Some(Arc::new(Rivals {
-            endpoints: self.endpoints().await,
+            members: self.members.clone(),
             reporter: reporter.clone(),
             has_warned: false.into(),
         }));
@@ -171,6 +160,22 @@ impl Etcd {
         };
         self.favourite.store(next, Relaxed);
         Err(failure)
+    }
+}
+
+impl Members {
+    /// Certificates are read for each connection, so that new ones need no restart.
+    async fn endpoints(&self) -> Vec<Endpoint> {
+        if self.endpoints.iter().all(|endpoint| endpoint.uri().scheme_str() == Some("http")) {
+            return self.endpoints.clone();
+        }
+        let config = self.config.clone();
+        let reread = self.rereading.run(move || config.endpoints().map_err(|error| error.to_string()));
+        let reread = tokio::time::timeout(CERTIFICATE_TIMEOUT, reread).await.ok().flatten();
+        reread.unwrap_or_else(|| Err("they cannot be read in time".into())).unwrap_or_else(|error| {
+            tracing::warn!(%error, "using the certificates that were read at the start");
+            self.endpoints.clone()
+        })
     }
 }
 

@@ -38,7 +38,7 @@ impl Etcd {
         F: Future<Output = Result<A, Status>>,
     {
         let failed = |status: Status| RegistryError::Etcd(describe(&status));
-        let (mut tries_left, mut elections_left) = (self.endpoints.len(), MOST_ELECTIONS);
+        let (mut tries_left, mut elections_left) = (self.members.endpoints.len(), MOST_ELECTIONS);
         let mut may_log_in_again = self.login.is_some();
         loop {
             let (mut client, at) = self.connect(self.patience.get()).await.map_err(failed)?;

@@ -184,7 +184,7 @@ async fn a_poll_opens_few_of_a_large_domains_entries_and_the_dead_still_leave() 
     until("the whole domain", || count() == Some(201)).await;
 
     let openings = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
-    inotify::add_watch(&openings, folder.join("0000000100"), inotify::WatchFlags::OPEN).unwrap();
+    inotify::add_watch(&openings, folder.join("0000000180"), inotify::WatchFlags::OPEN).unwrap();
     a1.refresher().refresh().await;
     living.truncate(199);
     until("its neighbour's death", || count() == Some(200)).await;
@@ -210,4 +210,25 @@ async fn an_agent_that_was_down_while_the_registry_was_emptied_still_names_those
     fs::rename(home.path().join("fleet"), home.path().join("aside")).unwrap();
     let a2 = start(backend, "a2", Some(state.path()));
     until("noticing", || a2.missing_since_a_loss() == [peer("a1")]).await;
+}
+
+#[tokio::test]
+async fn a_dead_member_leaves_though_none_of_its_neighbours_deletes_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let a1 = join(&Backend::Directory(dir.path().into()), "a1").await;
+    let entry = |number: usize| {
+        let draft = dir.path().join("draft");
+        fs::write(&draft, json!(Peer { domain: "a".into(), ..peer(&format!("n{number}")) }).to_string())
+            .unwrap();
+        let file = fs::File::open(&draft).unwrap();
+        file.lock()
+            .and_then(|()| fs::rename(draft, dir.path().join(format!("members/a/{number:010}"))))
+            .unwrap();
+        file
+    };
+    let others = Vec::from_iter((2..=40).map(entry));
+    let count = || a1.view().borrow().as_ref().map(|it| it.members.len());
+    until("the whole domain", || count() == Some(40)).await;
+    others[20].unlock().unwrap();
+    until("its death", || count() == Some(39)).await;
 }
