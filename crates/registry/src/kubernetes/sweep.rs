@@ -25,13 +25,30 @@ use crate::driver::LATELY;
 
 pub const PULSE: &str = "pulse";
 const EVERY: Duration = Duration::from_secs(3);
+const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// Others wait for a pulse from once to twice this long, and longer while the server is slow.
 const SILENCE: Duration = Duration::from_secs(6);
 /// Of each kind. Each takes a connection.
 const MOST_IN_A_SWEEP: usize = 64;
 
-/// Each agent's last heartbeat, and when we first saw that.
-type Seen = HashMap<String, (Option<String>, Instant)>;
+/// Each agent's last heartbeat, and for how long we have seen no other.
+#[derive(Default)]
+struct Seen {
+    beats: HashMap<String, (Option<String>, Duration)>,
+    at: Option<Instant>,
+}
+
+impl Seen {
+    /// What holds up a sweep holds up heartbeats too, so a long gap counts for little.
+    fn handle_sweep(&mut self, beats: impl Iterator<Item = (String, Option<String>)>, now: Instant) {
+        let gap = self.at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(LONGEST_GAP));
+        let before = std::mem::take(&mut self.beats);
+        for (name, beat) in beats {
+            let silence = before.get(&name).filter(|it| it.0 == beat).map_or(Duration::ZERO, |it| it.1 + gap);
+            self.beats.insert(name, (beat, silence));
+        }
+    }
+}
 
 /// It is sent again whenever the watch shows a change, which is a sign of life too.
 #[derive(Clone, Default)]
@@ -51,7 +68,7 @@ impl Pulse {
 
 /// What it has seen ends with the session, so that time in which the server was down counts against nobody.
 pub async fn run(api: &Kubernetes, mut pulses: watch::Receiver<Pulse>) -> Result<Infallible> {
-    let mut seen = Seen::new();
+    let mut seen = Seen::default();
     loop {
         let pulse = pulses.borrow().clone();
         let silence = SILENCE + api.connection.patience.extra() / 2;
@@ -117,17 +134,13 @@ async fn keep_sweeping(api: &Kubernetes, seen: &mut Seen, counts: &watch::Sender
 
 /// Returns how many members there are.
 async fn sweep(api: &Kubernetes, seen: &mut Seen) -> Result<u64> {
-    let began = Instant::now();
     let (mut maps, leases) = api.list_fleet().await?;
     maps.retain(|it| Entry::of(it).is_some());
     let beats = HashMap::<_, _>::from_iter(leases.iter().map(|it| (it.name_any(), it)));
-    let (before, now) = (std::mem::take(seen), Instant::now());
-    for name in maps.iter().map(|it| it.name_any()).chain(beats.keys().cloned()) {
-        let beat = beats.get(&name).and_then(|it| it.resource_version());
-        let since = before.get(&name).filter(|it| it.0 == beat).map_or(now, |it| it.1);
-        seen.insert(name, (beat, since));
-    }
-    let is_older = |name: &str, life| began.saturating_duration_since(seen[name].1) > life;
+    let names = maps.iter().map(|it| it.name_any()).chain(beats.keys().cloned());
+    let beat_of = |name: &String| beats.get(name).and_then(|it| it.resource_version());
+    seen.handle_sweep(names.map(|name| (name.clone(), beat_of(&name))), Instant::now());
+    let is_older = |name: &str, life| seen.beats[name].1 > life;
     // What keeps us waiting delays heartbeats too.
     let delay = api.connection.patience.extra();
     let life = |name: &str| beats.get(name).and_then(|it| entry::life_of(it)).unwrap_or(SLACK) + delay;
@@ -152,4 +165,14 @@ where
         })
     };
     try_join_all(Vec::from_iter(objects.take(MOST_IN_A_SWEEP).map(delete))).await.map(drop)
+}
+
+#[test]
+fn time_in_which_the_server_held_everybody_up_counts_for_little() {
+    let (mut seen, start) = (Seen::default(), Instant::now());
+    let silences = [(0, "1"), (3, "1"), (43, "1"), (46, "1"), (49, "2")].map(|(at, beat)| {
+        seen.handle_sweep([("a".into(), Some(beat.into()))].into_iter(), start + Duration::from_secs(at));
+        seen.beats["a"].1.as_secs()
+    });
+    assert_eq!(silences, [0, 3, 8, 11, 0]);
 }
