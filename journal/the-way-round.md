@@ -37,6 +37,8 @@ These are simulated, and the limit is 51.2 s. The first row is the mean of four 
 That is 1.11 limits, and 1.20 with faults. Reading 12, 24 or 50 chunks ahead gave 56.6 or 56.7 s too.
 The last row matters when an exporter fails after it has a chunk, since its lane then moves further round. It is also the simpler rule.
 
+With 127 real agents in [the small scenario](where-the-time-goes/last-chunk-stays-home.toml), one run each, the longest stay fell from 0.4.0's 21 s to 7. Racks with no slow node were whole after 42.4 s, for 44.1.
+
 Elsewhere the rules gain little. These are simulated without and with them: the slowest, and then the median.
 
 | | without | with |
