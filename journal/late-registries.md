@@ -60,7 +60,28 @@ A first version put the clock into the stream of renewals. The connection's task
 
 An agent chooses its leases' numbers, so it renews them before it has heard of their grant. Until then, an etcd that was 10 s late could not be joined. A longer lease would keep the dead beyond promise 202.
 
+2,400 memberships in 150 domains, as threads of `--example stampede`, all joined one member of etcd within 5.7 s. It spent about 10 CPU-s on that, and then 0.6 cores while they idled: 800 renewals and 270 reads a second.
+It was then stopped for 6 s. That cost 3,500 more reads, and no registration, lease or watch. The region itself, with its loads, was not played again.
+
 ## A directory
 
 With 500 agents in a domain, a poll opened 500 entries, and now opens 25. See [S304](bugs/S304-directory-costs-the-square.md).
 Cards in the files' names would spare the first reading too, but agents of 0.4.0 could not share such a directory.
+
+## Cold starts on real agents
+
+Each is one run, in which every blank agent loaded 2 MiB. **The goal of 1.5 copies with 1,000 agents is not shown.** The server was confined to two cores, but shared them with other work, and the fleet got 3 to 6 cores in all.
+
+| registry | agents | cores that the server got | gave up on it | lists | copies | slowest, s |
+| --- | --: | --: | --: | --: | --: | --: |
+| Kubernetes, 5 s late | 200 in racks | 0.2, all that it needed | 0 | 202 | 1.00 | 29 |
+| etcd, 5 s late | 200 in racks | 0.2, likewise | 0 | | 1.00 | 21 |
+| Kubernetes | 1,000 in racks | 0.6 | 8 | 1,010 | 5.0 | 52 |
+| Kubernetes | 500 in one domain | 0.3 | 0 | 523 | 39 | 82 |
+| Kubernetes | 1,000 in one domain | 0.1, 0.4 and 0.4 | 900, 702 and 377 | 259 to 1,274 | 474, 132 and 526 | most timed out |
+| etcd, 5 s late, before leases were renewed ahead of their grant | 1,000 in racks | 0.2 | not counted | | 370 | 8 timed out |
+
+In the fourth row every agent had its view, and the copies came from agents that took their starved coordinator for paused. In the last, leases ran out while the agents and the delaying proxy were short of processor time.
+
+In the third, the server spent 34 CPU-s. By the costs above, over a third of that went on 5,500 reads and 2,600 writes that are no part of joining, which we take to be mostly times of use.
+Those should yield to agents that have yet to join, and do not.
