@@ -15,3 +15,6 @@ and three by a minute without a chunk. Both fleets still have false proofs in mo
 
 **Later.** Seed 5004847 of `tenth` still read a chunk twice in 6 of 96 orders, though in none of the 32 that its test plays. A rack went alone a second after its own slow read had ended,
 for calls that had timed out behind that read. It now waits 20 s after such a read before it acts on those. None of 64 orders then failed.
+
+**Later still.** The seed failed in 2 of 96 orders, one of them among its test's 32, once messages had changed. A rack took the domain before it for silent just after a chunk had crawled through its own uplink.
+The 20 s of grace after such a chunk now cover that reason for going alone too. 1 of 128 orders still fails, on a false proof of silence with no secession.

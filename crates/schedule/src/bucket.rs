@@ -7,6 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// What the bucket holds when it is full, in seconds of the cap. It makes up for a late turn of its owner's thread.
 const BURST: f64 = 0.5;
+/// No order goes last for longer. One slow reader may be all that has stalled its version, and the others need a chunk to show it.
+const LONGEST_LAST: Duration = Duration::from_secs(5);
 
 pub struct Bucket<K> {
     /// What it lacks of being full. Only while an order waits can this be negative, which saves up for a large one.
@@ -25,6 +27,7 @@ struct Order {
     /// Its bytes over its weight.
     length: f64,
     stamp: f64,
+    since: Duration,
 }
 
 impl<K> Default for Bucket<K> {
@@ -47,7 +50,7 @@ impl<K: Ord + Copy> Bucket<K> {
         let length = bytes as f64 / weight;
         let stamp = (self.stamps.get(&key).unwrap_or(&self.clock) + length).max(self.clock);
         self.stamps.insert(key, stamp);
-        self.orders.insert(key, Order { bytes, length, stamp });
+        self.orders.insert(key, Order { bytes, length, stamp, since: now });
     }
 
     pub fn withdraw(&mut self, key: K) {
@@ -71,11 +74,15 @@ impl<K: Ord + Copy> Bucket<K> {
         now: Duration,
     ) -> Vec<(K, u64)> {
         self.lack -= bytes_per_second * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
-        let mut queue = Vec::from_iter(self.orders.iter().map(|(&key, &order)| (goes_last(key), order, key)));
+        let mut queue = Vec::from_iter(
+            self.orders
+                .iter()
+                .map(|(&key, &order)| (now < order.since + LONGEST_LAST && goes_last(key), order, key)),
+        );
         queue.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.stamp.total_cmp(&b.1.stamp)));
         // One that has just been paid is about to order again. Those that it would pass wait for the next call.
         let (mut paid, mut next) = (Vec::new(), (true, f64::INFINITY));
-        for (is_last, Order { bytes, length, stamp }, key) in queue {
+        for (is_last, Order { bytes, length, stamp, .. }, key) in queue {
             if self.lack + bytes as f64 > bytes_per_second * BURST || (is_last, stamp) > next {
                 return paid;
             }

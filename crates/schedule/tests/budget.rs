@@ -130,6 +130,20 @@ fn versions_that_read_nothing_leave_the_cap_to_one_that_can() {
 }
 
 #[test]
+fn a_stalled_version_is_not_shut_out_by_one_that_fills_the_cap() {
+    let (mut schedule, mut waited) = (beside_hung_versions().0, None);
+    schedule.order(0, 100, STEP * 20);
+    for step in 21..40 {
+        let read_bytes = u64::from(step);
+        schedule.set_demand(6, Some(Demand { read_bytes, ..SOUND }), STEP * step);
+        schedule.order(6, 500, STEP * step);
+        let is_paid = schedule.pay(1000.0, STEP * step).iter().any(|it| it.0 == 0);
+        waited = waited.or(is_paid.then_some(STEP * (step - 20)));
+    }
+    assert!(waited.is_some_and(|it| it <= Duration::from_secs(6)), "{waited:?}");
+}
+
+#[test]
 fn the_cap_is_kept_from_the_first_byte_and_used_up_and_shared_whatever_the_sizes_of_chunks() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..100 {

@@ -447,6 +447,7 @@ impl Load {
         let awaits_turn = is_told_to_wait && self.downloader.windows().next().is_none();
         let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
+            || (is_told_to_wait && self.has_cap())
             || self.downloader.is_crawling(now)
             || ((awaits_turn || self.downloader.is_sound(lines)) && lines.any_failure().is_none())
     }

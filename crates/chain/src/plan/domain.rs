@@ -88,9 +88,10 @@ impl DomainPlanner {
         if let Message::Overdue(chunks, count) = &message {
             return self.grant_overdue(conn, chunks, *count, lines);
         }
-        let mut has_returned = false;
+        let (mut has_returned, mut broken_off) = (false, ChunkSet::default());
         if let Message::Report(report) = &message {
             has_returned = !report.returned.is_empty();
+            broken_off = report.returned.common(&report.spent);
             // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
             // these from us since it answered the last one.
             self.credit(report.lost.clone());
@@ -109,6 +110,7 @@ impl DomainPlanner {
         if has_returned && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
             self.roster.grants.pool.clear();
+            self.follower.news.spent.add_all(&broken_off);
         }
     }
 
@@ -486,7 +488,8 @@ impl DomainPlanner {
             entry.stats.crawl.filter(is_from_outside).is_some_and(is_slow)
         });
         self.crawled = is_crawling.then_some(lines.now).or(self.crawled);
-        let cut_off = cut_off.filter(|_| self.crawled.is_none_or(|at| at + PENALTY < lines.now));
+        let [cut_off, wall] =
+            [cut_off, wall].map(|it| it.filter(|_| self.crawled.is_none_or(|at| at + PENALTY < lines.now)));
         if self.layout.plans.is_empty() || is_crawling {
             self.grew = lines.now;
         } else if let Some(proof) =

@@ -110,6 +110,18 @@ fn idle_agents_leave_a_denied_part_a_fortieth_of_the_cap() {
 }
 
 #[test]
+fn a_load_that_waits_for_the_cap_does_not_starve_because_an_agent_has_died() {
+    let mut scenario = racks(&[3]);
+    scenario.models[0] = Model { bytes: 400_000, files: 1, chunk_bytes: 100_000 };
+    scenario.fleet.max_storage_rate = Some(2500);
+    let scenario =
+        scenario.at(0.0, Step::Load(Who::All, 0)).at(45.0, crate::for_good(Who::Host(2), Fault::Crash));
+    for report in play(scenario) {
+        assert!(!report.notes.contains_key("backstop") && report.slowest(false) > 159.0, "{report}");
+    }
+}
+
+#[test]
 fn parts_take_turns_at_a_cap() {
     for shape in [&[1, 1][..], &[2]] {
         for [large, small] in [[0, 1], [1, 0]] {

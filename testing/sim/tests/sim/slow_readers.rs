@@ -122,5 +122,5 @@ fn a_slow_reader_does_not_keep_the_only_permit() {
 
 #[test]
 fn a_slow_reader_holds_up_nobody_in_a_rack_of_sixteen() {
-    orders::in_every_round(2, || assert_prompt(0.01, fleet(&[16], 4096)));
+    orders::in_every_round(8, || assert_prompt(0.01, fleet(&[16], 4096)));
 }
