@@ -28,6 +28,7 @@ In the simulator, the tests of P23, N9 and P6i now keep their bound of 10 s of d
 | Always after 2 s | Behind one thin uplink, nodes take turns, and each in its turn looked outpaced. One seed had that every 25 s. | A read whose bytes pause gets 5 s, and only counts once the others have stopped receiving. |
 | The same on a jammed link | The crawling read was the proof that the link had fallen. Without it, a chunk that only that node held was waited for: 17.7 s for 3.7. | A jammed or shared link gets 5 s. |
 | Cancel a read that has brought nothing, after 5 s | On real agents, a node whose mount hung never got the error, and so never said so. | Such a read is left to fail. |
+| Bound a paused read by its last piece | The first scrap of a burst gave 444 bytes a second, on a link that gave each node 28,000 (`tenth` 160). | It is allowed a whole piece over its age. |
 | Delete the lenders' peak rates too | A collapsed lender's reports wait in its own queue: 10.2 s and 34 s in two tests of 10 s. | The borrower still judges a lender with a past by itself. |
 | Count every tick in which bytes came | Another version's reads, counted in pieces of 1 MiB, made a slow node look quick. | Only ticks in which this version was reading count. |
 | Time a reader from its first report | A node that had read one chunk passed for the second opinion, and the slow one kept the permit: 194 s. | It must have read for 2 s. |

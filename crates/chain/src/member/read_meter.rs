@@ -85,7 +85,9 @@ impl ReadMeter {
                 Some((_, piece)) => per_second(bytes + piece, span),
                 None => per_second(reads.bytes.min(PIECE_BYTES), now - self.came_at),
             };
-            self.at_most = Some((AtMost { rate: most, has_paused }, now));
+            // The first piece after a pause may be a scrap of a burst.
+            let unseen = if has_paused { per_second(reads.bytes.min(PIECE_BYTES), reads.age) } else { 0 };
+            self.at_most = Some((AtMost { rate: most.max(unseen), has_paused }, now));
         }
         let (at_most, is_fresh) = (self.at_most.map(|(most, _)| most), now < self.read_at + FRESH);
         (!self.ticks.is_empty()).then_some(ReadRate { rate, at_most, is_timed: span >= SPAN, is_fresh })
