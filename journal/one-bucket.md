@@ -11,7 +11,7 @@ Paying first had failed before, because each of 32 readers then waited on a 32nd
 - **The coordinator pays when it grants** (`plan/grants/purse.rs`). A chunk that comes back unread is refunded, so stealing costs nothing. Hedges and an inquiry's chunk are paid for too. Readers know nothing of the cap.
 - **One bucket** (`schedule/src/bucket.rs`) serves the versions' orders by weighted fair queueing. An order is one chunk, or a tenth of a second of the cap. The bucket holds half a second.
   A version that has read nothing for 5 s gets only what nobody else wants, and one order every 5 s.
-- **Prices are exact.** A coordinator may have no manifest, so under a cap it asks one loader for the chunks' lengths. Beyond 8,000 files, neighbours may go by their longest.
+- **Prices are exact.** A coordinator may have no manifest, so under a cap it asks one loader for the chunks' lengths. Beyond 8,000 files, neighbours may go by their longest, so a version with more than 16,384 of mixed sizes may get only half the cap.
 - **Readers and parts take turns** at what little is affordable.
 - **Rollouts yield** ([P26](bugs/P26-rollout-outranks-waiting-servers.md)). While servers wait for a version of over 64 chunks, prefetches have a tenth of the readers and of the cap.
 
