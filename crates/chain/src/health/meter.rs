@@ -287,6 +287,7 @@ impl Meter {
         Traffic {
             speed,
             capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),
+            send_cap: self.send_cap,
             receiving,
             sending,
             may_be_sending,

@@ -22,6 +22,8 @@ pub struct Traffic {
     pub speed: f64,
     /// What it could send.
     pub capacity: f64,
+    /// The most that its operator lets it send.
+    pub send_cap: Option<f64>,
     pub receiving: f64,
     pub sending: f64,
     /// It may still be busy with chunks that peers have asked for, unless it trickles.

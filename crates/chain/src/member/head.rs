@@ -333,6 +333,10 @@ impl Head {
         self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + time)
     }
 
+    pub fn has_permit(&self) -> bool {
+        self.permit.heads > 0
+    }
+
     /// Whether our own reads have brought no byte for long.
     pub fn is_hung(&self, lines: &Lines) -> bool {
         !self.own_reads().0.is_empty() && lines.waited(self.read_bytes.1) > PROOF

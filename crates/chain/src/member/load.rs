@@ -302,7 +302,7 @@ impl Load {
     /// What to ask the planner for, once the load has waited too long. Due every tick.
     ///
     /// That is one chunk, and more only while our own storage proves much quicker than waiting. So a narrow uplink, which
-    /// storage is behind too, costs one read.
+    /// storage is behind too, costs one read. Unless it starves, a load asks only while it is one of the fleet's readers.
     pub fn poll_deadline(&mut self, traffic: &Traffic, lines: &Lines) -> Option<Message> {
         let (holder, now) = (self.downloader.slow_import(&self.needs, traffic, lines), lines.now);
         self.deadline.tick(holder.is_some(), now);
@@ -312,7 +312,7 @@ impl Load {
         (self.is_running && !is_capped && granted.is_disjoint(&self.needs.wanted) && self.head.can_read(now))
             .then_some(())?;
         let (speed, has_read) = (reads.speed(now), reads.fastest().is_some());
-        let chunks = match holder.filter(|_| self.deadline.is_held_up(lines)) {
+        let chunks = match holder.filter(|_| self.deadline.is_held_up(lines) && self.head.has_permit()) {
             Some(holder) => {
                 let peers: f64 = self.downloader.windows().map(|window| window.speed(now)).sum();
                 let is_quicker = speed > peers * f64::from(QUICKER)

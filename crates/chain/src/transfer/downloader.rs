@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Addr, Outcome, Proof, Source, Time, Traffic, Trouble, UpstreamStatus,
-    health::{Crawl, FALLEN, SLOW},
+    health::{Crawl, FALLEN, SLOW, TRICKLE},
     talk::{ConnId, Exit, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, TICK},
 };
@@ -318,6 +318,8 @@ impl Downloader {
     /// a second, or a sliver of what our uplink has carried.
     pub fn slow_import(&self, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<&Upstream> {
         let least = (needs.mean_chunk_bytes() * 2.0).max(traffic.peaks.uplink as f64 * FALLEN);
+        // One that is not far below our own cap on sending may only be keeping to the same.
+        let least = least.min(traffic.send_cap.map_or(f64::MAX, |cap| cap * TRICKLE));
         let inflow: f64 = self.windows().filter(|it| !it.is_empty()).map(|it| it.speed(lines.now)).sum();
         if inflow >= least || lines.is_lagging() || traffic.is_short_of_cpu || lines.is_full() {
             return None;

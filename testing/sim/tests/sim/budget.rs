@@ -33,3 +33,15 @@ fn a_mass_start_stays_within_twice_a_small_budget() {
         }
     }
 }
+
+/// Storage is far quicker than any peer, so every rack would rather read it.
+#[test]
+fn racks_that_all_wait_behind_slow_senders_keep_to_the_budget_of_readers() {
+    use chainload_sim::{Fault, Model, Who};
+    let mut scenario = crate::racks(&[1; 12]).at(0.0, crate::for_good(Who::All, Fault::SlowWork(0.08)));
+    scenario.models[0] = Model { bytes: 32 << 20, files: 1, chunk_bytes: 1 << 20 };
+    (scenario.fleet.readers, scenario.fleet.storage_per_node) = (1, scenario.fleet.link);
+    for report in crate::play(scenario.at(0.1, crate::LOAD_ALL)) {
+        assert!(report.peak_readers <= 2, "{} read at once: {report}", report.peak_readers);
+    }
+}
