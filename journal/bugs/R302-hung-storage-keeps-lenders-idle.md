@@ -11,6 +11,7 @@ After each failure the node gave its own storage the next chunk, and waited agai
 
 **Fix.** Reads that have brought no byte for 5 s no longer count against the link, and have lenders recruited. So does a manifest that is 10 s late.
 Storage that was slow to fail is not tried again while a lender delivers (`member/head.rs`). The hung reads are still left to fail, so a load may wait for one timeout: 12 to 45 s in the simulator, where it took 30 to 411.
+On real agents, 8 s where only files hang (25 and 75 before), and 38 s where the manifest does too (88 and 112).
 
 **Test.** `lenders.rs::idle_nodes_soon_step_in_for_a_lone_loader_whose_storage_hangs`, in the simulator.
 

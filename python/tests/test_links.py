@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, known_bug, require, wait_until
+from conftest import BINARY, require, wait_until
 
 sys.path.append(str(Path(__file__).parents[2] / "testing/machines"))
 import links
@@ -146,8 +146,7 @@ def test_a_node_that_restarts_with_its_own_card_dead_holds_up_no_other_rack(flee
     launch(1)
     wait_until(lambda: fleet.command(1, "ls", "--json"))
     waited = wait()
-    with known_bug("P6h", "it was held up"):
-        assert waited < usual + 10, "it was held up"
+    assert waited < usual + 10, "it was held up"
 
 
 def test_a_nearer_machine_with_the_address_of_a_peers_card_does_not_take_its_calls(
