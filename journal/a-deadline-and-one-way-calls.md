@@ -22,7 +22,9 @@ is behind too, so costs one read. It asks for nothing under `--max-storage-rate`
 It is an ordinary grant now. Far links read 1.4 needless copies, and slow storage was read by all who starved, so neither counts.
 
 A separate test then found, on real agents, that twelve racks under `--max-send-rate` all met the deadline: they read 3.9 and 4.9 copies, against 1.7, and six read at once under `--storage-readers=1`.
-So a load behind a slow holder now asks only while it has a permit to read, and not if it gets a fourteenth of its own cap on sending. The price is that in a large fleet most nodes have no permit, and wait for a verdict as before.
+Equally slow links with no cap gave 4.7 copies for 1.07.
+So a load now asks only behind a holder that it has not seen loading, only while it has a permit to read, and not if it gets a fourteenth of its own cap on sending.
+That case reads 1.69 copies again, two at once. The price: behind a slow loader, and on most nodes of a large fleet, a load waits for a verdict as before.
 
 **Not chosen:** a deadline after which a load reads whatever it lacks. A separate study found that it cures the rest of P5 and P6, but it broke promise 5 in 14 of 150 `tenth` seeds.
 

@@ -314,7 +314,7 @@ impl Downloader {
         self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 
-    /// One in another domain that is not far and has more for us, while all our upstreams together bring under two chunks
+    /// A holder in another domain that is not far and has more for us, while all our upstreams together bring under two chunks
     /// a second, or a sliver of what our uplink has carried.
     pub fn slow_import(&self, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<&Upstream> {
         let least = (needs.mean_chunk_bytes() * 2.0).max(traffic.peaks.uplink as f64 * FALLEN);
@@ -333,7 +333,9 @@ impl Downloader {
             |up: &Upstream| up.has_answered && up.conn.is_some_and(|conn| lines.delay(conn) < BEAT);
         let has_room = imports.clone().any(is_prompt);
         imports.find(|up| {
-            (!up.window.is_empty() || up.is_backlogged(lines))
+            // Where all links are equally slow, each domain in turn would outrun the one that has loaded before it.
+            !up.has_loaded
+                && (!up.window.is_empty() || up.is_backlogged(lines))
                 && (has_room || traffic.inflow.is_some_and(|it| it * 2.0 > up.allowance.peak as f64))
         })
     }

@@ -40,8 +40,16 @@ fn racks_that_all_wait_behind_slow_senders_keep_to_the_budget_of_readers() {
     use chainload_sim::{Fault, Model, Who};
     let mut scenario = crate::racks(&[1; 12]).at(0.0, crate::for_good(Who::All, Fault::SlowWork(0.08)));
     scenario.models[0] = Model { bytes: 32 << 20, files: 1, chunk_bytes: 1 << 20 };
-    (scenario.fleet.readers, scenario.fleet.storage_per_node) = (1, scenario.fleet.link);
-    for report in crate::play(scenario.at(0.1, crate::LOAD_ALL)) {
-        assert!(report.peak_readers <= 2, "{} read at once: {report}", report.peak_readers);
+    scenario.fleet.storage_per_node = scenario.fleet.link;
+    let mut scenario = scenario.at(0.1, crate::LOAD_ALL);
+    for readers in [1, 32] {
+        scenario.fleet.readers = readers;
+        for report in crate::play(scenario.clone()) {
+            assert!(
+                report.peak_readers <= readers as usize * 2,
+                "{} read at once: {report}",
+                report.peak_readers
+            );
+        }
     }
 }
