@@ -31,7 +31,6 @@ The old test gave a hundredth of a core to work that needs 2 CPU-s, and whose id
 Counting the coordinator's messages showed that 77% were pings and pongs. A node whose link is choked pinged every line of every version four times a second, to find whose queue it was. A thread that is late looks choked too.
 
 - It now does that on 16 lines once it has over 48, or on 4 for each version if it has many.
-- Among many versions, one of up to 64 chunks is dismissed 250 ms after its last load, for 2 s.
 - The simulator now spaces out its ticks as the agent does, beyond 32 versions. All figures below have that.
 
 | the busiest agent's CPU-s, with faults, one order | 128 adapters together | over 20 s |
@@ -39,8 +38,12 @@ Counting the coordinator's messages showed that 77% were pings and pongs. A node
 | before | 2.60 | 3.35 |
 | with the shorter wait | 2.56 | 2.79 |
 | and fewer pings | 2.13 | 2.37 |
+| fewer pings alone, as kept | 2.22 | 2.90 |
 
-With 0.03 of a core, the slowest load took 67.5 s for 70.2, and one copy was read. With 0.015 an adapter still goes a minute without a chunk. No real region was run.
+The shorter wait dismissed a version of up to 64 chunks 250 ms after its last load, for 2 s, on a thread with many. **It was undone.** With it, `a_large_fleet_leaves_a_planner_that_is_late_with_cpu_to_spare`
+took over 9 s in 3 of 24 runs, and without it in none of 24. The cause was not traced. It is one condition in `FleetPlanner::poll`.
+
+With both, and 0.03 of a core, the slowest load took 67.5 s for 70.2, and one copy was read. With 0.015 an adapter still goes a minute without a chunk. No real region was run.
 
 **Still open.** Lateness still makes work: 2,626 calls for 1,418. Nearly all of the difference is adapters' knocks, 1,223 for 126, because each version holds its own election when the coordinator is late or has died.
 That needs [one election for each pair of agents](../one-control-plane.md), or a bound on the versions that are planned at once. `a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults` is expected to fail on that count alone.

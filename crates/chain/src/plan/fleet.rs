@@ -17,7 +17,7 @@ use super::{
         permits,
         read_rates::{ReadRates, Scope},
         recruiting::{Need, Recruiting},
-        share::{BRIEF_CHUNKS, Share},
+        share::Share,
         turns::Turns,
     },
     roster::{Roster, entry::Entry},
@@ -87,12 +87,6 @@ impl FleetPlanner {
         self.last_wanted = now;
     }
 
-    /// An adapter loads in a tenth of a linger. Among hundreds, the rest of that would be most of the thread's work.
-    fn linger(&self, lines: &Lines) -> Time {
-        let is_brief = self.roster.chunk_count().is_some_and(|count| count <= BRIEF_CHUNKS);
-        if is_brief && lines.may_be_busy(Level::Fleet) { BEAT } else { LINGER }
-    }
-
     /// Whether this version is drawing on the storage budget.
     fn is_reading(&self) -> bool {
         !self.routes.is_empty() && self.roster.lacking() > 0
@@ -139,7 +133,7 @@ impl FleetPlanner {
         }
         // While seniority changes, domains come and go one by one. A new planner for each would summon everyone again.
         let is_deserted = self.roster.is_deserted() && self.born + BEAT < lines.now;
-        if is_deserted || self.last_wanted + self.linger(lines) < lines.now {
+        if is_deserted || self.last_wanted + LINGER < lines.now {
             self.roster.dismiss(lines);
             return false;
         }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// See [`Demand::is_brief`]. An adapter of 160 MB has 40.
-pub const BRIEF_CHUNKS: u32 = 64;
+const BRIEF_CHUNKS: u32 = 64;
 /// Four chunks for each reader. What a domain lends it cannot read again for itself, so it is not asked for a small gain.
 const WORTH_RECRUITING: u32 = 128;
 
