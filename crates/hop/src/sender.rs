@@ -97,31 +97,19 @@ impl Sender {
         wanted: Option<Effort>,
         kept: Option<Coding>,
     ) -> io::Result<Answered> {
-        // Otherwise each acknowledgement, and the end of each write, sends off a packet that is not yet full.
-        let is_long = Raw::new(content, false).len().min(self.write_bytes) >= PIECE_BYTES;
-        if !is_long || !connection.has_long_stride() {
-            return self.write_answer((connection, is_parcel), content, wanted, kept).await;
-        }
-        set_tcp_cork(connection.tcp(), true)?;
-        let answered = self.write_answer((connection, is_parcel), content, wanted, kept).await?;
-        set_tcp_cork(connection.tcp(), false)?;
-        Ok(answered)
-    }
-
-    async fn write_answer(
-        &self,
-        (connection, is_parcel): (&mut Connection, bool),
-        content: Content<'_>,
-        wanted: Option<Effort>,
-        kept: Option<Coding>,
-    ) -> io::Result<Answered> {
         let could_shrink = |effort| Raw::new(content, false).is_promising(effort).unwrap_or(true);
         let mut kept =
             kept.filter(|it| (it.sealed.is_some() || it.has_shrunk()) && it.suits(wanted, could_shrink));
         let can_carry = |it: &mut Coding| it.sealed.as_ref().is_some_and(|it| connection.can_carry(it));
         if is_parcel && let Some(mut coding) = kept.take_if(can_carry) {
             coding.is_lent = true;
-            return self.send_parcel(connection, &coding).await.map(|()| Answered::Lent(coding));
+            // The kernel takes 64 KiB at a time, and each acknowledgement would send off a packet that is not yet full.
+            let corks = coding.len.min(self.write_bytes) >= PIECE_BYTES;
+            let cork = |it: &Connection, is_on| if corks { set_tcp_cork(it.tcp(), is_on) } else { Ok(()) };
+            cork(connection, true)?;
+            self.send_parcel(connection, &coding).await?;
+            cork(connection, false)?;
+            return Ok(Answered::Lent(coding));
         }
         if is_parcel {
             connection.begin_parcel()?;

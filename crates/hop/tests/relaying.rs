@@ -204,13 +204,15 @@ async fn every_byte_is_counted_when_a_stream_pauses_after_a_key() {
 
 /// A cork that stayed would hold up the end of each chunk for 200 ms, and one under a cap would leave a slow stream silent.
 #[tokio::test]
-async fn only_a_long_answer_with_no_cap_is_corked_and_only_until_it_has_been_written() {
+async fn only_a_long_parcel_with_no_cap_goes_on_corked_and_only_until_it_has_been_written() {
     for (len, cap, expected) in [(LEN, None, true), (LEN, Some(1 << 40), false), (1000, None, false)] {
         let mut stream = stream(true).await;
+        let chunk = (&noise()[..len], None);
+        let coding = hop(&mut stream, &Sender::new(None, true, |_, _| {}), chunk, None).await.1;
         let (socket, corks) = (Arc::new(socket_of(&stream.1)), Arc::new(Mutex::new(HashSet::new())));
         let (watched, seen) = (socket.clone(), corks.clone());
         let sender = Sender::new(cap, true, move |_, _| _ = seen.lock().insert(tcp_cork(&watched).unwrap()));
-        hop(&mut stream, &sender, (&noise()[..len], None), None).await;
+        hop(&mut stream, &sender, chunk, coding).await;
         assert_eq!((&*corks.lock(), tcp_cork(&socket)), (&[expected].into(), Ok(false)));
     }
 }
