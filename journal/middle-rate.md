@@ -135,3 +135,33 @@ The middle had at most 708 MB of its own.
 
 - Storing the records in the hash's loop too, which could hide up to 8% of the CPU.
 - Three machines with real cards. Only there does a middle node have its memory to itself.
+
+## As 0.4.0 was released
+
+The manual said this then.
+
+These are for 12 GB with default flags, on loopback, on 32 virtual cores of an AMD EPYC that ran nothing else. Release builds of 0.3.0 (02c03792) and of 0.4.0 (c62803f2, with [two later changes](many-chunks.md)) ran in turn, and every run is shown.
+
+| the relay's cores | 0.4.0, GB/s | CPU-seconds a GB | 0.3.0, GB/s | CPU-seconds a GB |
+| --: | --- | --- | --- | --- |
+| 8 | **1.9, 1.6, 1.8** | 1.00, 1.07, 0.98 | 5.6, 4.9, 4.7 | 1.35, 1.44, 1.36 |
+| 32 | **2.0**, 6.0, 5.0 | 1.30, 1.46, 1.42 | 5.6, 5.1, 6.0 | 2.02, 2.09, 1.91 |
+
+**The bold runs lost about 4.5 s to [a stall](many-chunks.md#the-stall) that has since been fixed.** With its fix, three runs on 8 cores gave 7.2, 7.1 and 7.0 GB/s, in turn with 2.2, 2.0 and 2.4 without it, on a machine that had other work. Four later runs, beside builds and with no control, gave only 2.5 to 3.8. The fix has not been timed on an idle machine.
+An earlier build, ca4d4d1d, had no such run, and shows what the cores can do. Each figure is the median of three runs, with their range.
+
+| the relay's cores | incompressible, GB/s | CPU-seconds a GB | BF16, GB/s | CPU-seconds a GB |
+| --: | --- | --: | --- | --: |
+| 8 | 6.6 (6.2 to 6.8) | 1.04 | 7.4 (7.3 to 7.5) | 0.96 |
+| 16 | 7.6 (6.4 to 7.6) | 1.41 | 7.8 (6.7 to 8.5) | 1.28 |
+| 32 | 6.4 (5.9 to 7.0) | 1.53 | 8.2 (7.8 to 8.5) | 1.23 |
+
+Its two neighbours run on the same machine, so beyond 8 cores the table shows that machine's limit. A bare TCP chain gets 13 GB/s there. One hop alone moves 14.0 GB/s (13.8 to 14.3) on all 32 cores, and Gloo 16.8 (16.2 to 17.4).
+
+With [153,000 chunks](many-chunks.md), in turn:
+
+| | busiest thread, CPU-seconds | all of an agent's threads | slowest load, seconds |
+| --- | --- | --- | --- |
+| 0.4.0 | 2.8, 3.0, 2.8 | 9.1, 9.7, 9.3 | 14.4, 14.1, 14.0 |
+| the same, starting over 4 s | 3.1, 3.1, 2.9 | 9.8, 9.6, 8.8 | 13.9, 13.8, 13.7 |
+| 0.3.0 | 19.7, 19.7, 22.3 | 17.7, 17.4, 19.3 | 25.5, 23.1, 26.0 |
