@@ -52,6 +52,8 @@ pub struct Meter {
     cpu: ([Time; 2], Time),
     short_of_cpu_until: Time,
     calm_samples: u32,
+    /// It has paused since the last sample, and the next decides whether CPU was why.
+    has_paused: bool,
     unwell_until: Time,
     crowd: super::crowd::Crowd,
     /// Until then, something other than the link may be setting its pace.
@@ -190,6 +192,9 @@ impl Meter {
                 self.short_of_cpu_until = now + STALL;
             }
             self.calm_samples = if awake > much { 0 } else { CALM_SAMPLES.min(self.calm_samples + 1) };
+            if std::mem::take(&mut self.has_paused) {
+                self.note_lateness(now);
+            }
         }
     }
 
@@ -209,8 +214,14 @@ impl Meter {
         self.lending.1 = now;
     }
 
+    /// On waking, this may come before or after the sample of CPU that spans the pause.
+    pub(crate) fn note_pause(&mut self, now: Time) {
+        self.has_paused = self.cpu.1 + BEAT * 2 <= now;
+        self.note_lateness(now);
+    }
+
     /// The agent has paused, or is jammed.
-    pub(crate) fn note_lateness(&mut self, now: Time) {
+    fn note_lateness(&mut self, now: Time) {
         if self.calm_samples == CALM_SAMPLES {
             self.unwell_until = now + PENALTY;
         }

@@ -136,7 +136,7 @@ impl Index {
         self.advance(now);
         if meter.aside_until < self.aside_until {
             meter.aside_until = self.aside_until;
-            meter.note_lateness(now);
+            meter.note_pause(now);
         }
         meter.samples = (self.lines.share_samples(), now);
         self.lines.is_choked = now < meter.choked_until;
