@@ -50,7 +50,7 @@ Elsewhere the rules gain little. These are simulated without and with them: the 
 
 In the second row, servers behind a thinned uplink count as healthy, and need 25.6 s for it alone. We did not trace the slowest. The last row's means hang on three runs of [N300](bugs/N300-slow-verdict-fulfils-itself.md), and its middle seeds took 59.6 and 59.5 s.
 
-The brief's restart with slow, frozen and dead nodes was played only in the simulator. On eight fresh seeds every healthy engine had its weights after 40.5 to 43.7 s, where 51 s would do to serve within 90.
+The restart of 400 with slow, frozen and dead nodes was played only in the simulator. On eight fresh seeds every healthy engine had its weights after 40.5 to 43.7 s, where 51 s would do to serve within 90.
 
 ## What lost
 

@@ -242,14 +242,15 @@ def repeats(history, calm, ref):
 def was_outpaced(history: History, read: dict, again: dict) -> bool:
     """The read was given up after 2 s, at under a twentieth of what another node of its rack was getting."""
     racks, (seconds, factor) = {node["ip"]: node["rack"] for node in history.of["node"]}, OUTPACED
-    lasted = again["since"] - read["since"]
+    ended = min(read["t"], again["since"])
+    lasted = ended - read["since"]
     if read["end"] == read["asked_end"] or lasted < seconds:
         return False
     least = (read["end"] - read["start"]) / lasted * factor
     return any(
         other["ip"] != read["ip"]
         and racks[other["ip"]] == racks[read["ip"]]
-        and again["since"] - LATELY_SECONDS < other["t"] < again["since"]
+        and ended - LATELY_SECONDS < other["t"] < again["since"]
         and other["end"] - other["start"] > least * (other["t"] - other["since"])
         for other in history.of["served"]
     )

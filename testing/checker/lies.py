@@ -78,11 +78,11 @@ def repeat_twice_for_one_drop(history, **changes):
     history.of["served"].append({**again, "since": again["t"], **changes})
 
 
-def give_up_a_read(history: judge.History, seconds: float, factor: float) -> None:
-    """It ran for so long, while another node of its rack got so many times as much."""
+def give_up_a_read(history: judge.History, seconds: float, factor: float, pause: float = 0) -> None:
+    """It ran for so long, while another node of its rack got so many times as much, and was repeated after a pause."""
     repeat = excused(history)
-    end = repeat.again["since"]
-    repeat.earlier.update(since=end - seconds, end=repeat.earlier["start"] + 1000)
+    end = repeat.again["since"] - pause
+    repeat.earlier.update(since=end - seconds, t=end, end=repeat.earlier["start"] + 1000)
     rack = next(node["rack"] for node in history.of["node"] if node["ip"] == repeat.earlier["ip"])
     history.of["node"].append({"ip": "doctored", "name": "doctored", "rack": rack})
     read = {"ip": "doctored", "path": "", "start": 0, "end": 1000 * factor, "since": end - seconds, "t": end - 1e-6}
@@ -156,6 +156,7 @@ LIES = [
     (judge.once_per_domain, lambda h: excused(h).look["copies"].append({**HELD, "dropped": 1, "used": 0})),
     (judge.once_per_domain, lambda h: give_up_a_read(h, 1.9, 100)),
     (judge.once_per_domain, lambda h: give_up_a_read(h, 3, 19)),
+    (judge.once_per_domain, lambda h: give_up_a_read(h, 0.1, 100, pause=3)),
     (judge.once_per_domain, drop_after_the_request),
     (judge.once_per_domain, repeat_twice_for_one_drop),
     (judge.once_per_domain, lambda h: repeat_twice_for_one_drop(h, end=excused(h).again["start"])),

@@ -159,7 +159,7 @@ class Model(Version):
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        state = vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
+        state: dict[str, object] = vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
         state.pop("_mapped", None)
         return state
 

@@ -196,7 +196,9 @@ impl World<'_> {
         let mates = (0..self.hosts.len()).filter(|&it| it != reader && self.network.rack_of[it] == rack);
         let mut rates =
             mates.flat_map(|it| &self.hosts[it].read_rates.recent).filter(|it| now < it.0 + FRESH);
-        let own = got as f64 / (now - began).as_secs_f64();
+        // A chunk that only queues on a quick reader is not slow.
+        let lately = self.hosts[reader].read_rates.recent.iter().filter(|it| now < it.0 + ms(1000));
+        let own = lately.map(|it| it.1).fold(got as f64 / (now - began).as_secs_f64(), f64::max);
         if began + ms(2000) <= now && rates.any(|(_, rate)| own < rate * FAILED_SHARE) {
             self.accounts[model].outpaced.insert((rack, chunk));
         }
@@ -251,7 +253,7 @@ impl World<'_> {
             );
             self.violate("promise 5", detail);
         }
-        if is_unproven && !self.has_failures && !was_outpaced {
+        if is_unproven && !self.has_failures {
             let detail =
                 format!("host {reader} read chunk {chunk} of model {model} again, and no proof was logged");
             self.violate("logging proofs", detail);
