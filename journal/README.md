@@ -177,6 +177,15 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Mending 0.4.0
 
+- [full-size-again](full-size-again.md): 400 machines and 2,000 agents after the work on speed, and what stands in the way.
+- [middle-alone](middle-alone.md): A relay between cheap neighbours, its roofline, and why 10 GB/s was missed.
+- [the-way-round](the-way-round.md): Chunks that stayed in their racks, twenty models, and the miss behind thin uplinks.
+- [evidence-about-a-link](evidence-about-a-link.md): Slow work proves nothing about a link.
+- [a-deadline-and-one-way-calls](a-deadline-and-one-way-calls.md): A deadline that needs no verdict, and calls that work in one direction.
+- [cancelling-by-rate](cancelling-by-rate.md): Taking back a slow read of storage.
+- [one-bucket](one-bucket.md): One bucket pays for all reads of storage.
+- [late-registries](late-registries.md): Slow registries, and agents that go alone.
+- [testing-at-the-limits](testing-at-the-limits.md): What separate tests found at the limits, and in those changes.
 - [testing-the-third-fixes](testing-the-third-fixes.md): What separate tests found in 0.4.0 and in its fixes, and what the fixes cost.
 - [who-may-enter-a-gate](who-may-enter-a-gate.md): Why the search for processes inside a mount went, and where an outsider waits.
 - [gc-needs-and-gaps](gc-needs-and-gaps.md): Which files may go, where a stopped run leaves a version, and time that nobody accounts for.

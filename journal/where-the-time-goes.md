@@ -8,6 +8,8 @@ One machine cannot say: 400 copies of 2 GB are six times its memory.
 about 5 s while the chains fill, and up to 5 s more while most of the fleet waits for **two or three chunks that were read long before, and are slow to leave the rack that read them.**
 Cores, memory and timeouts broke nothing. What went badly was a blank fleet with no etcd for over 30 s.
 
+[The same table after the changes](full-size-again.md) follows this one. Of the hard cases below, [1 is mended, and 4 and 5 were tried with no gain](the-way-round.md); [2 is mended](late-registries.md).
+
 That fleet is the brief's 400 servers, but its bytes and rates are divided by 312, which hides a server's cores. So [one server in a chain](#one-server-at-full-rate) was timed unscaled too.
 
 | of 0.4.0 | limit | it took | where the rest goes |
