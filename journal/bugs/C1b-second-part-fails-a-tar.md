@@ -26,3 +26,4 @@ For that last one no fix is possible with hard links. A tmpfs moves the ctime at
 The archive's bytes are right, and `tar` fails aloud.
 
 **Test.** `a_second_reader_leaves_the_ctime_of_the_firsts_files_alone`, which is expected to fail.
+`a_copy_or_an_archive_that_is_begun_early_is_whole` met the case of the bind mount in a fifth of its runs on one machine, with 0.4.0 too. Under binds it now allows `tar` that one complaint, and still compares the archive.

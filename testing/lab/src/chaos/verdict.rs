@@ -61,8 +61,8 @@ impl Record {
         }
         for read in self.calm_reads.iter().filter(|read| read.len > 0) {
             events.push(json!({
-                "kind": "served", "since": 0, "ip": read.node, "path": read.path, "looks": [],
-                "start": read.offset, "end": read.offset + read.len,
+                "kind": "served", "since": 0, "t": 0, "ip": read.node, "path": read.path, "looks": [],
+                "start": read.offset, "end": read.offset + read.len, "asked_end": read.offset + read.len,
             }));
         }
         events.iter().map(|event| format!("{event}\n")).collect()

@@ -96,6 +96,20 @@ fn denied_parts_that_wait_their_turn_keep_near_the_cap() {
 }
 
 #[test]
+fn many_denied_parts_keep_to_the_cap() {
+    let mut scenario = racks(&[17]).at(0.0, for_seconds(900.0, Who::Hosts((0..16).collect()), Fault::Denied));
+    (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (1, Some(20_000));
+    scenario.starved *= 10;
+    let part = |it: Scenario, host: u32| it.at(0.1, load_part(host as usize, host * 2..host * 2 + 2));
+    let report = run(&(0..16).fold(scenario, part), false).map_err(|it| it.to_string()).unwrap();
+    // They take 200 s of the cap.
+    chainload_abilities::known_bug("P7d", "the cap is passed", || {
+        assert!(report.slowest(true) > 180.0, "the cap is passed: {report}");
+    });
+    println!("{report}");
+}
+
+#[test]
 fn idle_agents_leave_a_denied_part_a_fortieth_of_the_cap() {
     let mut scenario = racks(&[2; 12])
         .at(0.0, for_seconds(200.0, Who::Host(1), Fault::Denied))

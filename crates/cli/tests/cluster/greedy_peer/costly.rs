@@ -100,7 +100,7 @@ async fn summon_and_route(peer: &Peer, version: Digest, domains: Vec<SocketAddr>
     while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Join { .. }) {}
     let empty = postcard::to_stdvec(&Message::Command(Command::Route(Default::default())))
         .map_err(io::Error::other)?;
-    let [message, command, _, rest @ ..] = <[u8; 9]>::try_from(empty).expect("a route's bytes");
+    let [message, command, _, rest @ ..] = <[u8; 8]>::try_from(empty).expect("a route's bytes");
     line.write_all(&framed(&(message, command, domains, rest))).await?;
     until_hung_up_on(line).await
 }

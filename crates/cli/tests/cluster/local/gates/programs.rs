@@ -35,11 +35,17 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
     for kind in KINDS {
         let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
         let mut shell = rig.early()?;
-        let (cp, tar) = (shell.begin("cp -a $M/. copy 2>/dev/null")?, shell.begin("tar -C $M -Scf tar .")?);
+        // Under binds the flag of a complete version may move a file's ctime while `tar` reads it, which is C1b. It then exits with 1.
+        let (quiet, worst) = if kind == "--gate=binds" { ("--warning=no-file-changed", 1) } else { ("", 0) };
+        let cp = shell.begin("cp -a $M/. copy 2>/dev/null")?;
+        let tar = shell.begin(&format!("tar {quiet} -C $M -Scf tar ."))?;
         rig.let_the_weights_go()?;
         assert_eq!(
-            shell.ask(&format!("wait {tar} && mkdir x && tar -C x -xf tar && M=x && {SAME}"))?,
-            "same"
+            shell.ask(&format!(
+                "wait {tar}; test $? -le {worst} && mkdir x && tar -C x -xf tar && M=x && {SAME}"
+            ))?,
+            "same",
+            "{kind}"
         );
         // Under binds `cp` sees that a file was replaced, and says so.
         match &*shell.ask(&format!("wait {cp} && M=copy && {SAME}"))? {

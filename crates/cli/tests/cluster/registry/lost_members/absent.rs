@@ -397,3 +397,18 @@ fn the_pin_of_a_pool_that_no_longer_exists_can_be_ended() -> Result<()> {
     assert!(said.contains("nothing has changed"), "the pin still stands: {said}");
     Ok(())
 }
+
+#[test]
+fn a_node_that_got_its_label_while_it_had_no_registry_is_named_even_once_it_has_stopped() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = held_by(&cluster, &[1])?;
+    stop(&cluster, 1)?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    gate.shut();
+    drop(start_with(&cluster, 1, &[("--etcd", &gate.url), ("--labels", "pool=a")])?);
+    let (_, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool=a"])?;
+    chainload_abilities::known_bug("K14", "it is left out", || {
+        assert!(said.contains("node-0-1"), "it is left out: {said}")
+    });
+    Ok(())
+}
