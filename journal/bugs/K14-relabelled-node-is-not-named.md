@@ -1,5 +1,5 @@
 # K14. A fleet command does not name a node whose labels changed while it had no registry
-Status: fixed
+Status: partly fixed
 
 **Found by** an outside checker.
 
@@ -10,6 +10,6 @@ Status: fixed
 **Fix.** Absent nodes that only their labels leave out are asked for them. A command whose targets are all absent succeeds, unless `--nodes` insists on one.
 A survey was tried first, but a node that has never kept a record does not know its fleet, and answers no survey.
 
-**Test.** `a_node_that_got_its_label_while_it_had_no_registry_is_named_by_what_selects_it`.
+**Test.** `a_node_that_got_its_label_while_it_had_no_registry_is_named_by_what_selects_it`. `…is_named_even_once_it_has_stopped` is expected to fail.
 
 **Cost.** With `--select`, a command waits 2 s for nodes that have died within ten minutes. One that was relabelled and is dead too cannot be named, and still obeys on its return. Nor is one whose earlier registration has yet to run out, for 15 s.

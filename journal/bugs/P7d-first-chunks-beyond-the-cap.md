@@ -1,5 +1,5 @@
 # P7d. Each reader's first chunk of a version is beyond `--max-storage-rate`
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Twelve nodes loaded three versions of 32 MB in turn, and read 6.5 MB/s for 15 s under a cap of 2 MB/s.
 **Found by.** A separate review of the fleet, on real processes.
@@ -23,6 +23,7 @@ Under 200 kB/s, 16 of 24 orders went a minute without a chunk, and the rest stil
 Loads that begin together still run ahead by a chunk for each reader: eight versions of 20 MB under a cap of 4 MB/s read 50 MB in their first 5 s, and ended in 33 s for 40.
 `the_cap_on_storage_holds_for_each_readers_first_chunk` is expected to fail.
 
-## Fixed
+## Fixed for grants
 
 Every grant is paid for beforehand, from [one bucket](../one-bucket.md). `the_cap_on_storage_holds_for_each_readers_first_chunk` passes.
+What denied loads borrow is still unpaid: sixteen of them end in 61 s, where the cap asks for 200. `many_denied_parts_keep_to_the_cap` is expected to fail.

@@ -106,7 +106,6 @@ fn many_denied_parts_keep_to_the_cap() {
     chainload_abilities::known_bug("P7d", "the cap is passed", || {
         assert!(report.slowest(true) > 180.0, "the cap is passed: {report}");
     });
-    println!("{report}");
 }
 
 #[test]

@@ -37,7 +37,8 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
         let mut shell = rig.early()?;
         // Under binds the flag of a complete version may move a file's ctime while `tar` reads it, which is C1b. It then exits with 1.
         let (quiet, worst) = if kind == "--gate=binds" { ("--warning=no-file-changed", 1) } else { ("", 0) };
-        let cp = shell.begin("cp -a $M/. copy 2>/dev/null")?;
+        // By the model's path it may meet C301, which the next test shows.
+        let cp = shell.begin("(cd $M && exec cp -a . $OLDPWD/copy 2>/dev/null)")?;
         let tar = shell.begin(&format!("tar {quiet} -C $M -Scf tar ."))?;
         rig.let_the_weights_go()?;
         assert_eq!(
@@ -53,6 +54,20 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
             verdict => assert_eq!(verdict, "same"),
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_file_is_the_same_one_once_its_gate_has_stepped_aside() -> Result<()> {
+    let Some(rig) = Rig::new(&["--gate=auto"])? else { return Ok(()) };
+    let (mut shell, identity) = (rig.early()?, "stat -c %d:%i $M/late.bin");
+    let before = shell.ask(identity)?;
+    rig.let_the_weights_go()?;
+    wait_until("paths lead past the gate", || shell.ask("stat -fc %T $M/").unwrap() == "tmpfs")?;
+    let after = shell.ask(identity)?;
+    chainload_abilities::known_bug("C301", "it was replaced", || {
+        assert_eq!(before, after, "it was replaced")
+    });
     Ok(())
 }
 
