@@ -9,8 +9,8 @@ One machine cannot say: 400 copies of 2 GB are six times its memory, and 1,000 a
 
 ## The answers
 
-**Both goals on 400 machines are missed, and so are those of the 2,000, narrowly.** The typical server gained about 2 s. The slowest gained nothing, because it is a slow machine or sits in a rack with one.
-A late etcd no longer costs copies, and the region finishes with faults on one member of etcd.
+**All three goals for the time on 400 machines are missed, and so are those of the 2,000, narrowly.** The median server gained 0.7 s on average, and 1.5 with faults. In the clean runs the slowest got worse, on machines that lost more to their hosts.
+Those are not the whole cause: racks with no such machine missed the goal in all six runs too. A late etcd now costs 1.38 copies, and the region finishes with faults on one member of etcd.
 
 | | limit | goal | 0.4.0 | now |
 | --- | --: | --: | --- | --- |
@@ -26,7 +26,8 @@ A late etcd no longer costs copies, and the region finishes with faults on one m
 | one server in a chain, on 8 cores | 12.5 GB/s | 10 | 7.1, 6.7, 6.9 | [**no faster**](middle-alone.md) |
 
 The limit is the bytes over the tightest link, plus the time with no etcd, or the engine's last second. The 400 ran 275d7858, which has the changes to the order of chunks, storage and registries, but not those to the judging of links.
-The others ran 6cc77f39. 0.4.0's runs are the recorded ones, **on other machines, and not in turn.** Every run is listed, and every load matched by SHA-256.
+The 2,000 and the region ran 6cc77f39. 0.4.0's runs are the recorded ones, **on other machines, and not in turn.** Every run is listed, and every load matched by SHA-256.
+Times are of healthy servers: struck ones took up to 97 s of the 400, 46 of the 2,000, and 95 in the region. Its coordinator used 0.97 cores, for a goal of a half.
 
 We left out the four of 404 machines that were slowest to fill their memory. But this time the hosts took more: 3.2 to 4.7 s of the mean core, against 2.3 to 3.2. So the two sets compare poorly at the tail.
 
@@ -80,6 +81,6 @@ In four runs the last was **a slower machine.** In c1 and c3 it was sound, and i
 1. **A sound server waits for a slow rack peer.** Machines whose own cores were over half idle ended up to 12 s after the median, in racks where another was short of CPU. We infer that a peer at 70 to 85% of the link's rate is gone around too late.
 2. **Filling the chains** still costs about 1.7 s in the simulator, and [nothing that we tried](the-way-round.md) helped. With 1.2 s to start, even the quickest server needs 56 s, so the goal leaves under a second for everything else.
 3. **Of the 2,000,** 99% served within 27.5 s in all three calm runs. We did not look at which servers were last.
-4. **A server's cores.** [Four passes over memory](middle-alone.md) set a floor of about 0.67 CPU-seconds a GB, and 12.5 GB/s on 8 cores allows 0.64.
+4. **A server's cores.** [Relaying, hashing and the cipher](middle-alone.md) set a floor of about 0.67 CPU-seconds a GB, and 12.5 GB/s on 8 cores allows 0.64.
 
 One of the three calm runs of 2,000 read 0.22% of the bytes twice in a rack. We kept no logs of those runs, so that is still not traced.

@@ -9,4 +9,4 @@ Status: open
 
 **Weighed.** A FUSE mount cannot report another file system's device. To keep the mount for as long as its readers live would undo what the bind is for: they would die with the gate.
 
-**Test.** `a_file_is_the_same_one_once_its_gate_has_stepped_aside`, which is expected to fail. `a_copy_or_an_archive_that_is_begun_early_is_whole` now copies from inside the directory.
+**Test.** `a_file_is_the_same_one_once_its_gate_has_stepped_aside`, which is expected to fail. `a_copy_or_an_archive_that_is_begun_early_is_whole` now allows `cp` that one complaint.

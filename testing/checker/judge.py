@@ -250,7 +250,7 @@ def was_outpaced(history: History, read: dict, again: dict) -> bool:
     return any(
         other["ip"] != read["ip"]
         and racks[other["ip"]] == racks[read["ip"]]
-        and ended - LATELY_SECONDS < other["t"] < again["since"]
+        and again["since"] - LATELY_SECONDS < other["t"] < again["since"]
         and other["end"] - other["start"] > least * (other["t"] - other["since"])
         for other in history.of["served"]
     )

@@ -166,12 +166,14 @@ impl<K: Ord + Copy> Schedule<K> {
         let lasting = all.iter_mut().filter(|(_, it)| !it.demand.is_brief);
         let usages = lasting.map(|(_, it)| (&mut it.usage, it.demand.reading));
         let width = self.width.review(usages, budget, seconds);
-        let mut takers =
-            Vec::from_iter(all.iter_mut().map(|(_, it)| Taker { demand: it.demand, turn: &mut it.turn }));
-        let mut room = turns::deal(&mut takers, budget, now);
-
         // An adapter is gone before a rollout's readers would have stopped.
         let is_urgent = |it: &Version| !it.demand.is_prefetch && !it.demand.is_brief && !it.is_stalled(now);
+        let for_rollouts =
+            if all.iter().any(|(_, it)| is_urgent(it)) { (budget / PREFETCH_SHARE).max(1) } else { budget };
+        let mut takers =
+            Vec::from_iter(all.iter_mut().map(|(_, it)| Taker { demand: it.demand, turn: &mut it.turn }));
+        let mut room = turns::deal(&mut takers, budget, for_rollouts, now);
+
         let must_yield = all.iter().any(|(_, it)| it.turn.is_on() && is_urgent(it));
         let (on, off): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, it)| it.turn.is_on());
         let (yielding, others): (Vec<_>, Vec<_>) =

@@ -38,8 +38,8 @@ impl Turn {
     }
 }
 
-/// Returns how many readers there are for those whose turn it is.
-pub fn deal(all: &mut [Taker], budget: u32, now: Duration) -> u32 {
+/// Returns how many readers there are for those whose turn it is. Lasting prefetches take turns at `for_rollouts` of the places.
+pub fn deal(all: &mut [Taker], budget: u32, mut for_rollouts: u32, now: Duration) -> u32 {
     // Those in mid-turn, then whoever has waited longest, and then those whose turns are over.
     let rank = |Taker { turn, .. }: &Taker| match turn.is_on {
         true => (if now < turn.since + TURN { 0 } else { 2 }, now - turn.since),
@@ -56,8 +56,13 @@ pub fn deal(all: &mut [Taker], budget: u32, now: Duration) -> u32 {
     for taker in all {
         let (kind, begins) = (usize::from(taker.demand.is_brief), u32::from(!is_busy(taker)));
         let Turn { is_on: was_on, is_extra, since, .. } = *taker.turn;
-        let has_place = on[kind] < places[kind] && on[0] + on[1] < most && begins <= may_begin;
+        let rollouts = u32::from(taker.demand.is_prefetch && !taker.demand.is_brief);
+        let has_place = on[kind] < places[kind]
+            && on[0] + on[1] < most
+            && begins <= may_begin
+            && rollouts <= for_rollouts;
         if has_place {
+            for_rollouts -= rollouts;
             (on[kind], may_begin) = (on[kind] + 1, may_begin - begins);
         }
         let is_owed = if was_on { is_extra && now < since + TURN } else { since + LONGEST_WAIT <= now };

@@ -169,6 +169,21 @@ fn a_rollout_keeps_a_tenth_while_servers_wait_and_no_more() {
 }
 
 #[test]
+fn several_rollouts_take_turns_at_that_tenth() {
+    let rollout = Demand { servers: 12, readers: 12, is_prefetch: true, ..SOUND };
+    let (mut schedule, mut shares, mut turns) = (Schedule::default(), [0; 3], [0; 2]);
+    for step in 0..40 {
+        for (at, demand) in [rollout, rollout, SOUND].into_iter().enumerate() {
+            schedule.set_demand(at, Some(Demand { read_bytes: step.into(), ..demand }), STEP * step);
+        }
+        review(&mut schedule, 4, &mut shares, STEP * step);
+        assert_eq!([shares[0] + shares[1], shares[2]], [1, 3], "at step {step}");
+        turns = [0, 1].map(|at| turns[at] + shares[at]);
+    }
+    assert!(turns.iter().all(|&it| it >= 15), "{turns:?}");
+}
+
+#[test]
 fn adapters_take_at_most_a_quarter_of_the_readers_from_a_model() {
     let model = Demand { servers: 600, left_bytes: 1 << 39, readers: 600, ..Demand::default() };
     let adapter = Demand { servers: 5, left_bytes: 1 << 27, readers: 1, is_brief: true, ..model };

@@ -51,5 +51,6 @@ def race(cluster: Cluster, agents: list[Agent], reads: list[str], number: int) -
     wait_until(lambda: reads.count(f"/staged{number}/w") >= 8)
     loads = [it.spawn("run", wanted, "--", "true") for it in agents[:SERVERS]]
     assert [it.wait() for it in loads] == [0] * SERVERS
+    agents[0].command("prefetch", staged, "--cancel", check=True)
     places = [at for at, path in enumerate(reads) if path == f"/wanted{number}/w"]
     return len(places), sum(path.startswith("/staged") for path in reads[places[0] : places[-1]])

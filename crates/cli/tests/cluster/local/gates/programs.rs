@@ -37,8 +37,7 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
         let mut shell = rig.early()?;
         // Under binds the flag of a complete version may move a file's ctime while `tar` reads it, which is C1b. It then exits with 1.
         let (quiet, worst) = if kind == "--gate=binds" { ("--warning=no-file-changed", 1) } else { ("", 0) };
-        // By the model's path it may meet C301, which the next test shows.
-        let cp = shell.begin("(cd $M && exec cp -a . $OLDPWD/copy 2>/dev/null)")?;
+        let cp = shell.begin("cp -a $M/. copy 2>complaints")?;
         let tar = shell.begin(&format!("tar {quiet} -C $M -Scf tar ."))?;
         rig.let_the_weights_go()?;
         assert_eq!(
@@ -48,9 +47,13 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
             "same",
             "{kind}"
         );
-        // Under binds `cp` sees that a file was replaced, and says so.
+        // Under binds `cp` sees that a file was replaced, and says so. Otherwise that is C301, which the next test shows.
         match &*shell.ask(&format!("wait {cp} && M=copy && {SAME}"))? {
-            "failed" => assert_eq!(kind, "--gate=binds"),
+            "failed" if kind == "--gate=binds" => {}
+            "failed" => assert_eq!(
+                shell.ask("sed 's/.*, as it //' complaints | sort -u | xargs")?,
+                "was replaced while being copied"
+            ),
             verdict => assert_eq!(verdict, "same"),
         }
     }
