@@ -41,3 +41,16 @@ These are an outside judge's phases, in seconds, with no machine to themselves.
 | The only rack peer's link collapses | 6 | 6.3 to 12.1 in 11 runs | 4.6 to 7.7 in 11 |
 | The oldest members lose packets | 29.3 | 28.5, 31.9 | 30.6, 35.5, 37.1 |
 | Nodes are starved | 50.5 | not run | 71.6 |
+
+## In turn with 0.4.0, on a quiet machine
+
+The same judge played 2571b83c and 14045d9d in turn, three times each, on 32 cores. A star marks a missed limit. The ranges overlap, and 0.4.0's runs waited longer for their host, so these show no gain and cannot rule out a loss of 3%.
+
+| phase, in seconds | limit | 0.4.0 | now | CPU-seconds a GB, before and now |
+| --- | --: | --- | --- | --- |
+| The oldest members lose packets | 29.3 | 46.0\*, 29.4\*, 36.2\* | 33.0\*, 31.4\*, 39.5\* | 42 to 48; 50 |
+| Nodes are starved | 50.5 | 66.0\*, 69.4\*, 56.8\* | 60.7\*, 62.6\*, 59.4\* | 46 to 57; 49 to 59 |
+| 400 restart with faults, until serving, on fresh seeds | 90 | 96.9\*, 97.0\*, 103.3\* | 88.6, 92.7\*, 95.3\* | 47 to 52; 49 to 51 |
+| A relay at full rate | | 1.24, one run | 1.08, 1.20, 1.08 | 1.78; 1.67 to 1.78 |
+
+Its other scenarios were not timed in turn.
