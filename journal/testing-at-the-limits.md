@@ -54,3 +54,15 @@ The same judge played 2571b83c and 14045d9d in turn, three times each, on 32 cor
 | A relay at full rate | | 1.24, one run | 1.08, 1.20, 1.08 | 1.78; 1.67 to 1.78 |
 
 Its other scenarios were not timed in turn.
+
+## The outside check, after the changes
+
+27 of its stretches ran on 7af149e5, fourteen at once, with seed 689637: 20,166 calls under 972 faults. Those for `gc`, tags, declarations and power cuts did not run.
+
+| promise | stretch | what it saw | verdict |
+| --- | --- | --- | --- |
+| 6 | `collapse`, `collapse-pair` | A healthy node waited 14 and 18 s, in 2 of 227 trials. | P5 and P6. |
+| 246 | `capped-readers` | Seven nodes read at once, for a budget of two. | P7e. |
+| 32, 65 | `fleet` | A node had pinned a version, and answered that a later command had overtaken the `pin`. | **Not traced,** and not seen before. |
+| 193, 66 | `admitted` | A node that had missed 261 evictions kept an evicted copy. | **Not traced.** Seen before too. |
+| 193, 66 | `orders` | A node kept a copy against a later eviction. | Not traced. It looks like the load with no etcd, above. |
