@@ -8,7 +8,7 @@ It now has `Fleet::bucket`, and a family of that name. A fleet with no bucket dr
 
 ## The depth
 
-`member/depth.rs` keeps in flight the speed, times the store's own delay, times 1.5; and times 4 until reads first queue. The delay is the least mean of a round of reads.
+`member/head/depth.rs` keeps in flight the speed, times the store's own delay, times 1.5; and times 4 until reads first queue. The delay is the least mean of a round of reads.
 A read that much later ones have passed takes no room. The old window stays beneath it, since the rules that prove a link's fall go by that.
 
 | tried | what happened |

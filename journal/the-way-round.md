@@ -79,7 +79,7 @@ Of the 5.4 s beyond the limit, in the simulator:
 - With faults, the slowest healthy host is about 5 s behind the median. Its link ran at half its rate for 9 s, in a rack with three struck hosts, and a full link never catches up.
 
 **A lead from real machines.** In a fleet of four, whose storage was as quick as a link, a head resumed after each rest with 14, 20 and then 44 reads at once, and its peers' chunks took up to 7 s.
-It seems to take the delay of sharing its own link for the store's (`member/depth.rs`). That is not fixed.
+It seems to take the delay of sharing its own link for the store's (`member/head/depth.rs`). That is not fixed.
 
 ## Twenty models
 

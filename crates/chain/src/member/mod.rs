@@ -3,16 +3,19 @@
 mod backstop;
 mod blame;
 mod canvass;
+mod commands;
 mod deadline;
-mod depth;
 mod gauge;
 mod head;
+mod lending;
+mod link;
 mod load;
 mod lone;
 mod manifest_fetcher;
 mod read_meter;
-mod runs;
+mod refusal;
 mod self_test;
+mod state;
 
 use std::mem;
 
@@ -30,14 +33,10 @@ use self::{
     self_test::SelfTest,
 };
 use crate::{
-    Action, Addr, Budget, Directory, Failure, Inventory, Level, Note, Outcome, Part, Proof, Source, Status,
-    Time, Traffic, Want,
+    Addr, Budget, Directory, Inventory, Level, Outcome, Proof, Source, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
-    talk::{
-        Blame, Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, ReadRate, Report,
-        Sizes,
-    },
-    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
+    talk::{Command, ConnId, Follower, FollowerState, Lines, LinkStats, Message, Plan, ReadRate, Report},
+    timing::{BEAT, IDLE_BEAT, PENALTY},
     transfer::Uploader,
 };
 
@@ -103,82 +102,10 @@ impl Member {
         &self.traffic
     }
 
-    /// Whether what we have asked for comes late, and at a sliver of our peak rate.
-    pub fn is_crawling(&self, lines: &Lines) -> bool {
-        let Traffic { steady_inflow, may_be_sending, peaks, .. } = self.traffic;
-        self.load.as_ref().is_some_and(|load| load.is_held_up(lines.now) && load.awaits_able_source(lines))
-            && !may_be_sending
-            && steady_inflow.is_some_and(|rate| rate < peaks.link as f64 * FALLEN)
-    }
-
-    /// Whether our link is no reason for the ballast of one with this peak rate to come late, unless it has fallen too.
-    pub fn can_take_test(&self, peak: u64) -> bool {
-        self.traffic.peaks.link >= peak / 2 && self.traffic.in_flight == 0
-    }
-
-    /// By our own test, or by the planner's word. That may be for either end of a fetch, so the trouble must show here too.
-    pub fn has_fallen(&self, lines: &Lines) -> bool {
-        let is_reading = || self.load.as_ref().is_some_and(|load| load.is_reading_slowly(lines.now));
-        let is_ours = || self.traffic.is_choked && (self.traffic.has_seen_jam || is_reading());
-        self.self_test.has_failed || (self.plan.fallen.contains(&lines.me) && is_ours())
-    }
-
-    /// A fetch that is slow to leave us, or else one that is slow to come, for us or for a borrower.
-    pub fn crawl(&self, lines: &Lines) -> Option<Crawl> {
-        self.complaints
-            .heard(lines.now)
-            .or_else(|| self.load.as_ref()?.crawl(&self.traffic, lines))
-            .or_else(|| Crawl::of_lending(&self.traffic, lines.me).filter(|_| !lines.is_lagging()))
-    }
-
-    /// Bytes a second that the quickest upstream delivers, when it has something to.
-    pub fn best_speed(&self, now: Time) -> f64 {
-        self.load.as_ref().map_or(0.0, |load| load.downloader.best_speed(now))
-    }
-
-    pub fn is_contested(&self, peer: Addr, now: Time) -> bool {
-        let mut sources = self.load.iter().flat_map(|load| load.downloader.sources());
-        sources.any(|(source, window)| source == Source::Peer(peer) && window.contested_bytes(now) > 0.0)
-    }
-
-    pub fn spent(&self) -> &ChunkSet {
-        &self.spent
-    }
-
     pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
         let running = self.load.as_ref().filter(|load| load.is_running);
         self.uploader.watch(running.map(|load| load.needs.patience(&traffic)), &traffic, now);
         self.traffic = traffic;
-    }
-
-    /// The chunk was read from storage here.
-    pub fn spend(&mut self, chunk: ChunkId, lines: &mut Lines) {
-        self.read_meter.has_read = true;
-        if self.spent.insert(chunk) | self.unread.remove(chunk) {
-            self.follower.news.spent.insert(chunk);
-            self.follower.news.unread.remove(chunk);
-        } else {
-            lines.note(Note::Reread { chunks: 1 });
-        }
-    }
-
-    pub fn handle_errand(&mut self, chunk: ChunkId, lines: &mut Lines) {
-        if self.follower.planner().is_none() || self.spent.contains(chunk) {
-            return lines.act(Action::Lend(chunk, false));
-        }
-        self.errands.insert(chunk);
-        self.follower.news.errands.insert(chunk);
-    }
-
-    fn answer_errands(&mut self, chunks: &ChunkSet, may_read: bool, lines: &mut Lines) {
-        self.errands.common(chunks).iter().for_each(|chunk| lines.act(Action::Lend(chunk, may_read)));
-        self.errands.remove_all(chunks);
-    }
-
-    /// It stays spent, which is the safe side for promise 5. But the next read of it is not reported as a second one.
-    pub fn handle_refused(&mut self, chunk: ChunkId) {
-        self.unread.insert(chunk);
-        self.follower.news.unread.insert(chunk);
     }
 
     pub fn chunk_count(&self) -> Option<u32> {
@@ -293,29 +220,6 @@ impl Member {
         }
     }
 
-    pub fn handle_manifest_failed(&mut self, source: Source, failure: Option<Failure>, lines: &mut Lines) {
-        self.manifest_fetcher.handle_failed(source, failure.is_some(), lines.now);
-        if let Some(failure) = failure.filter(|_| self.want == Want::Manifest) {
-            self.blame_storage(failure, lines);
-        }
-    }
-
-    /// A node that wants the version goes by its own reads, since the other may have named it wrongly.
-    pub fn handle_lending_failed(&mut self, failure: Failure, lines: &mut Lines) {
-        // While loads hang on one chunk, we stand down only for failing on that one.
-        let checked = self.checked.filter(|_| lines.now < self.checked_at + DEAD);
-        let is_beside_the_point =
-            matches!((&failure, checked), (Failure::BadSource(failed, _), Some(it)) if *failed != it);
-        if self.want == Want::Nothing && !is_beside_the_point {
-            self.blame_storage(failure, lines);
-        }
-    }
-
-    /// What we have failed to lend may be there under this one.
-    pub fn handle_new_name(&mut self) {
-        self.blame.take_if(|_| self.want == Want::Nothing);
-    }
-
     pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if length >= IDLE_BEAT {
@@ -347,31 +251,6 @@ impl Member {
         if let Some(load) = &mut self.load {
             load.head.give_back();
         }
-    }
-
-    pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        let was_dismissed = self.follower.is_dismissed();
-        match self.follower.handle_message(conn, message) {
-            // That inquiry was into the loads before ours. Another follows.
-            Some(Message::Command(Command::GiveUp))
-                if self.blame.as_ref().is_some_and(|blame| blame.is_new(lines.now)) => {}
-            Some(Message::Command(Command::GiveUp)) if self.outlasts_inquiry(lines.now) => {}
-            Some(Message::Command(command)) => self.obey(command, lines),
-            None if self.follower.is_dismissed() && !was_dismissed => {
-                self.is_sought = self.want != Want::Nothing
-            }
-            _ => {}
-        }
-    }
-
-    /// An inquiry is into the one chunk that everyone was asked to check, and says nothing of a part without it.
-    /// But a part that gets nothing either ends with it, or each would need an inquiry of its own, one after another.
-    fn outlasts_inquiry(&self, now: Time) -> bool {
-        let running = self.load.as_ref().filter(|load| load.is_running);
-        let Some((load, chunk)) = running.zip(self.checked) else { return false };
-        let is_fed = self.gained_at.is_some_and(|at| now < at + STALL)
-            || load.downloader.windows().any(|window| !window.is_empty());
-        is_fed && !load.needs.part.contains(chunk)
     }
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
@@ -532,115 +411,6 @@ impl Member {
         self.follower.poll_report(lines);
     }
 
-    pub fn status(&self, now: Time) -> Status {
-        let load = self.load.as_ref().filter(|load| load.is_running);
-        let upstreams = load.map(|load| load.downloader.status(&self.traffic, now)).unwrap_or_default();
-        let awaits_grant = self.follower.has_asked && self.plan.permit.heads > 0;
-        let waiting_for = match (self.want, load) {
-            (Want::Nothing, _) => None,
-            (_, Some(load)) if load.head.is_unanswered_for(STALL, now) => Some("storage to answer"),
-            (_, Some(load)) if load.is_fetching() && load.head.failures() == 0 => None,
-            _ if self.follower.planner().is_none() => Some("a planner"),
-            _ if self.blame.is_some() => Some("other nodes, because storage fails this one"),
-            (_, None) => Some("the manifest"),
-            (_, Some(load)) if load.head.failures() > 0 => Some("storage, which is failing"),
-            (_, Some(load)) if load.has_cap() && (now < self.waits_until || awaits_grant) => {
-                Some("storage, which --max-storage-rate holds back")
-            }
-            (_, Some(load)) if !load.needs.restoring.is_empty() => Some("this node's disk"),
-            _ if upstreams.is_empty() => Some("its planner to name a source"),
-            _ => Some("upstream nodes to have more"),
-        };
-        Status {
-            rate: load.map_or(0, |load| load.rate(&self.traffic, now) as u64),
-            waiting_for: waiting_for.map(str::to_owned),
-            domain_planner: self.follower.planner(),
-            upstreams,
-            ..Status::default()
-        }
-    }
-
-    fn obey(&mut self, command: Command, lines: &mut Lines) {
-        match (command, &mut self.load) {
-            (Command::ManifestFrom(source), None) if self.want == Want::Manifest => {
-                self.manifest_fetcher.fetch(source, lines);
-            }
-            (Command::ManifestFrom(Source::Lender(lender)), Some(load))
-                if load.is_running && self.blame.is_some() =>
-            {
-                lines.act(Action::TellName(lender));
-            }
-            (Command::Wait, _) => self.waits_until = lines.now + PENALTY,
-            (Command::Census(_), _) => self.follower.news.answers += 1,
-            (Command::Lend(granted, refused), _) => {
-                // The next planner must hear of these from now on, though their reads have yet to begin.
-                let granted = granted.common(&self.errands);
-                self.unread.add_all(&granted.without(&self.spent));
-                self.spent.add_all(&granted);
-                self.answer_errands(&granted, true, lines);
-                self.answer_errands(&refused, false, lines);
-            }
-            (Command::Dismiss, _) => {
-                self.was_fed = false;
-                self.follower.leave(lines);
-                self.is_enlisted = self.want != Want::Nothing;
-                self.is_sought = self.is_enlisted;
-                self.blame.take_if(|_| !self.is_enlisted);
-                self.since = self.since.filter(|_| self.is_enlisted);
-            }
-            (Command::Plan(plan), load) => {
-                load.iter_mut().for_each(|load| load.follow(&plan, lines));
-                self.was_fed |= plan.feeds.iter().any(|feed| feed.distance > 0);
-                self.plan = plan;
-            }
-            (Command::Grant(chunks), Some(load)) => {
-                self.follower.has_asked = false;
-                load.head.grant(&chunks.common(&ChunkSet::all(load.needs.manifest.chunk_count())));
-                if !load.is_running {
-                    load.head.give_back();
-                }
-            }
-            (Command::Check(chunk), Some(load)) if load.is_running => {
-                // Those with no blame have the first try, which is usually enough.
-                let is_repeated = self.checked.replace(chunk) == Some(chunk);
-                if load.needs.wanted.contains(chunk) {
-                    load.head.check(chunk);
-                    if is_repeated && self.blame.as_ref().is_some_and(|blame| blame.spares(chunk)) {
-                        load.check_own(chunk, lines);
-                    }
-                }
-            }
-            (Command::Check(chunk), _) => {
-                (self.checked, self.checked_at) = (Some(chunk), lines.now);
-                self.blame.take_if(|blame| blame.spares(chunk) && self.want == Want::Nothing);
-            }
-            (Command::GiveUp, load) => {
-                let Some(blame) = self.blame.as_mut().filter(|_| self.want != Want::Nothing) else { return };
-                if !self.canvass.allows_failure() {
-                    return;
-                }
-                let verdict = blame.give_up(lines.now);
-                // With the blame gone, a manifest is read again.
-                if verdict.is_some() || self.want == Want::Manifest {
-                    (self.blame, self.manifest_fetcher) = (None, ManifestFetcher::new(lines.now));
-                }
-                let Some(failure) = verdict else { return };
-                load.iter_mut().for_each(|load| load.stop(lines));
-                self.want = Want::Nothing;
-                lines.act(Action::Fail(failure));
-            }
-            (Command::Revoke(count), Some(load)) => {
-                load.head.give_up(count as usize, load.needs.first.as_ref().unwrap_or(&ChunkSet::default()))
-            }
-            (Command::TellSizes, Some(load)) => {
-                self.follower.send(Message::Sizes(Sizes::new(&load.needs.manifest)), lines)
-            }
-            (Command::Withdraw(chunks), Some(load)) => load.head.withdraw(&chunks),
-            (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
-            _ => {}
-        }
-    }
-
     /// Our own reads of storage, or else those that we make for others.
     fn reads(&self, lines: &Lines) -> Option<Reads> {
         let own = self.load.as_ref().map(|load| load.head.own_reads().0);
@@ -651,51 +421,6 @@ impl Member {
         Some(Reads { bytes, age: lines.waited(since), is_crowded })
     }
 
-    /// Returns whether the load is to fail now.
-    fn poll_canvass(&mut self, known: &Directory, lines: &mut Lines) -> bool {
-        let Some(blame) = self.blame.as_ref().filter(|_| self.want != Want::Nothing) else { return false };
-        let hunger = self.canvass.hunger(lines.now);
-        // It runs beside the planner's inquiry, so that the silent are not waited for twice.
-        let is_stuck = hunger > STUCK && self.waits_until < lines.now;
-        // A part is also told to wait for others' loads, which may take any time.
-        let is_left_out =
-            hunger > PENALTY && self.load.as_ref().is_some_and(|it| it.needs.part != Part::WHOLE);
-        let is_due = (is_stuck || is_left_out) && !self.load.as_ref().is_some_and(Load::is_fetching);
-        let chunk = || {
-            let needs = &self.load.as_ref()?.needs;
-            let failed = if let Failure::BadSource(chunk, _) = blame.failure() { Some(*chunk) } else { None };
-            let all = 0..needs.manifest.chunk_count();
-            self.checked.into_iter().chain(failed).chain(all).find(|&it| needs.lacks(it))
-        };
-        self.canvass.poll(chunk, is_due, [&known.members, &known.seats, &self.former_mates], lines)
-    }
-
-    /// Our storage is blamed, and nobody else has supplied anything for a long while. We ask it once more, and wait for no planner.
-    fn handle_lapse(&mut self, lines: &mut Lines) {
-        match self.load.as_mut().filter(|load| load.is_running) {
-            Some(load) if load.is_fetching() => {}
-            Some(load) => {
-                let failed = match self.blame.as_ref().map(OwnBlame::failure) {
-                    Some(&Failure::BadSource(chunk, _)) if load.needs.wanted.contains(chunk) => Some(chunk),
-                    _ => None,
-                };
-                if let Some(chunk) = failed.or(load.needs.wanted.without(&load.needs.restoring).min()) {
-                    load.head.check(chunk);
-                    load.check_own(chunk, lines);
-                }
-            }
-            // A manifest fetcher has kept trying its own storage.
-            None if self.want == Want::Manifest => {
-                let has_run_out =
-                    self.manifest_fetcher.has_run_out(lines.now) && self.waits_until < lines.now;
-                if self.follower.planner().is_none() || has_run_out {
-                    self.obey(Command::GiveUp, lines);
-                }
-            }
-            None => self.blame = None,
-        }
-    }
-
     /// Tells subscribers and the planner of a chunk that has landed.
     fn announce(&mut self, chunk: ChunkId) {
         self.uploader.offer(chunk);
@@ -703,87 +428,6 @@ impl Member {
         self.follower.news.lost.remove(chunk);
         if self.load.as_ref().is_some_and(|load| !load.is_running) {
             self.want = Want::Nothing;
-        }
-    }
-
-    fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
-        if self.want != Want::Nothing {
-            self.doubted_until = lines.now + PENALTY;
-        }
-        match &mut self.blame {
-            Some(blame) => blame.handle_failed(&failure, lines.now),
-            None => {
-                lines.note(Note::Blamed(failure.clone()));
-                self.blame = Some(OwnBlame::new(failure, lines.now));
-            }
-        }
-    }
-
-    fn state(&self, lines: &Lines) -> FollowerState {
-        let load = self.load.as_ref();
-        let running = load.filter(|load| load.is_running);
-        let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
-        // To try once more what has failed already is no reason for others to wait.
-        let is_retrying = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
-        let has_no_hope = is_blaming && (is_retrying || !running.is_some_and(|load| load.head.is_checking()));
-        let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
-            (Some(&Failure::BadSource(chunk, _)), Some(load)) if load.needs.lacks(chunk) => Some(chunk),
-            _ => None,
-        };
-        // Its link and its storage are in use for another version.
-        let is_busy = load.is_none() && self.traffic.in_flight > 0;
-        let is_behind =
-            is_busy || self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
-        // Once a load is about to fail for want of a reader, a slow lender is better than none.
-        let is_fit = !is_behind || self.checked.is_some();
-        // A refusal comes at once, so a read that lasts is hope after all.
-        let is_doubted = self.blame.is_none() && self.want != Want::Nothing && lines.now < self.doubted_until;
-        let is_reading = match (running, is_blaming) {
-            (Some(load), true) => load.head.is_borrowing(lines.now),
-            (Some(load), false) if load.head.own_failures() > 0 => {
-                load.head.may_pass_check(&load.needs, lines.now)
-            }
-            (Some(load), false) if is_doubted => load.head.is_unanswered_for(DEAD, lines.now),
-            // Well before any load's clock runs out. Each change of state costs a new plan.
-            (Some(load), false) => load.head.is_unanswered_for(PENALTY * 3 / 4, lines.now),
-            (None, true) => self.manifest_fetcher.is_borrowing(lines.now),
-            (None, false) => {
-                let fetcher = &self.manifest_fetcher;
-                self.want == Want::Manifest
-                    && (fetcher.is_unanswered(is_doubted, lines.now) || fetcher.is_borrowing(lines.now))
-            }
-        };
-        let can_lend =
-            self.want == Want::Nothing && self.blame.is_none() && is_fit && self.lends_from <= lines.now;
-        FollowerState {
-            want: self.want,
-            part: load.map(|load| load.needs.part.clone()).unwrap_or_default(),
-            is_bystander: !self.is_sought,
-            since: self.since,
-            chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
-            chunk_bytes: load.map_or(0, |load| load.needs.mean_chunk_bytes() as u32),
-            manifest_at: load.map(|_| lines.me),
-            restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
-            first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
-            is_on_disk: self.uploader.is_on_disk,
-            loaders: u32::from(running.is_some() && !is_blaming),
-            prefetchers: u32::from(running.is_some() && self.traffic.is_prefetch),
-            lenders: if can_lend { vec![lines.me] } else { Vec::new() },
-            deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
-            was_fed: self.follower.state().was_fed,
-            lost_planner: self.follower.lost_planner(),
-            storage_failures: match self.want {
-                Want::Manifest => self.manifest_fetcher.failures(lines.now),
-                _ => running.map_or(0, |load| load.head.own_failures().max(load.head.is_hung(lines).into())),
-            }
-            .max(u32::from(is_doubted)),
-            blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_reading, chunk },
-            accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
-            one_way: load.and_then(|_| lines.one_way()),
-            unanswered: running.and_then(|load| load.downloader.unanswered_mate(lines)),
-            cut_off: self.cut_off_until.map(|(_, proof)| proof),
-            detour: running.and_then(|load| self.follower.detour(load.stall_detector.progressed(), lines)),
-            ..FollowerState::default()
         }
     }
 }
