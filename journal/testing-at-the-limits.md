@@ -63,6 +63,6 @@ Its other scenarios were not timed in turn.
 | --- | --- | --- | --- |
 | 6 | `collapse`, `collapse-pair` | A healthy node waited 14 and 18 s, in 2 of 227 trials. | P5 and P6. |
 | 246 | `capped-readers` | Seven nodes read at once, for a budget of two. | P7e. |
-| 32, 65 | `fleet` | A node had pinned a version, and answered that a later command had overtaken the `pin`. | **Not traced,** and not seen before. |
-| 193, 66 | `admitted` | A node that had missed 261 evictions kept an evicted copy. | **Not traced.** Seen before too. |
-| 193, 66 | `orders` | A node kept a copy against a later eviction. | Not traced. It looks like the load with no etcd, above. |
+| 32, 65 | `fleet` | A node had pinned a version, and answered that a later command had overtaken the `pin`. | [F400](bugs/F400-obeyed-order-is-called-overtaken.md). |
+| 193, 66 | `admitted` | A node that had missed 261 evictions kept an evicted copy. | [F401](bugs/F401-stop-leaves-a-load-unsettled.md). |
+| 193, 66 | `orders` | A node kept a copy against a later eviction. | It loaded while etcd was down, and lost its power 0.1 s later. Keeping wins. |

@@ -11,4 +11,4 @@ Status: fixed
 
 **Test.** `a_node_that_returns_pins_before_a_waiting_reader_can_evict`.
 
-**Cost.** Up to 1 s after a start with no registry. A registry that is later than that can still lose the race, and so can an agent that was paused or cut off: it cannot tell, and no load may depend on the registry.
+**Cost.** Up to 1 s after a start with no registry. A registry that is later than that can still lose the race, since no load may depend on it. [F402](F402-paused-node-evicts-before-it-pins.md) is the same after a pause.

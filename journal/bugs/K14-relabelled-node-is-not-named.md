@@ -12,4 +12,4 @@ A survey was tried first, but a node that has never kept a record does not know 
 
 **Test.** `a_node_that_got_its_label_while_it_had_no_registry_is_named_by_what_selects_it`. `…is_named_even_once_it_has_stopped` is expected to fail.
 
-**Cost.** With `--select`, a command waits 2 s for nodes that have died within ten minutes. One that was relabelled and is dead too cannot be named, and still obeys on its return. Nor is one whose earlier registration has yet to run out, for 15 s.
+**Cost.** With `--select`, a command waits 2 s for nodes that have died within ten minutes. One that was relabelled and is dead too cannot be named: no other process has ever had its new labels. It still obeys on its return. Nor is one whose earlier registration has yet to run out, for 15 s.

@@ -7,8 +7,10 @@ Status: open
 
 **Cause.** An agent that returns to an earlier address takes the time between for a drill, and drops what it heard there. The record at that address is the same in both cases.
 
-**Fix.** None was tried. The members could tell the two apart: after a drill, the first address still has agents that never left it. So an agent would keep its former copy, and bring it once the roster has shown no such agent for 30 s.
-That needs the members of both registries, less the stale entries that each backup has. A mistake there gives a drill's evictions to the real fleet, which is worse than this.
+**No fix is right in every case.** Take a fleet of A and B, with B down throughout. In one history A is lent to a drill at new URLs, takes an eviction there, and comes back.
+In the other the fleet moves to those URLs, takes the same eviction, and is restored at the first ones from the same backup. A sees the same bytes in both, and must drop the eviction in the first and bring it in the second.
+
+**Weighed.** Agents that never left the first address would prove a drill, but their absence proves nothing, as above. A wrong guess would give a drill's evictions to the real fleet, which is worse than this.
 
 A restore while every witness is down cannot be noticed at all: see [what no design can know](../the-fleets-record.md#what-no-design-can-know). It is put right when one returns.
 

@@ -220,6 +220,11 @@ impl Manager {
         self.ledger.lock().set_pinned(digest, false).map(drop).ok_or(ManageError::NotCached)
     }
 
+    /// The last [`Self::unpin`] of it was given on this node, so it holds even if the state turns up only later.
+    pub fn note_unpinned_here(&self, digest: Digest) {
+        _ = self.pins.change(move |list, _, _| list.note_unpinned_here(digest));
+    }
+
     /// Gives up the tier folders that are away, and the list of pins if that is lost. Blocks, but not for long.
     pub fn forget(&self) -> Result<(), ManageError> {
         if self.disk.root().is_none() {

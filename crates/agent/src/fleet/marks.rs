@@ -120,8 +120,9 @@ impl Marks {
         tokio::join!(settle, save);
     }
 
+    /// The registry may be in reach before the agent has registered again.
     pub async fn save_before_exit(&self) {
-        self.settle_within(BEFORE_A_WRITE).await;
+        _ = timeout(BETWEEN_TRIES, self.settle()).await;
         _ = timeout(BETWEEN_TRIES, self.save()).await;
     }
 

@@ -40,6 +40,8 @@ const MOMENT: Duration = Duration::from_millis(300);
 /// A local command needs no registry.
 const LOCAL_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A fleet command waits longer than this for a node that is paused.
+const LEAST_ABSENCE: Duration = Duration::from_secs(4);
 
 pub struct Orders {
     me: Arc<Node>,
@@ -54,8 +56,8 @@ pub struct Orders {
     turns: Order,
     /// The last try at each version's duty of each kind.
     tries: Mutex<HashMap<(Digest, Action), Try>>,
-    /// The pins that were given while the agent was away are in place, or cannot be had in time.
-    has_returned: watch::Sender<bool>,
+    /// When the agent last ran with the pins in place that were given while it was stopped or paused, or had given up on them.
+    present: watch::Sender<Option<Instant>>,
 }
 
 type Parsed = (watch::Receiver<Option<Wishes>>, Option<Arc<Wanted>>);
@@ -88,8 +90,8 @@ impl Orders {
         let (me, mut wishes) = (Arc::new(me), registry.watch_wishes());
         wishes.mark_changed();
         let marks = Marks::new(me.clone(), registry.clone(), cache.manage());
-        let (wanted, (turns, tries, has_returned)) = ((wishes, None).into(), Default::default());
-        Self { me, registry, cache, manager, rollouts, marks, wanted, turns, tries, has_returned }
+        let (wanted, (turns, tries, present)) = ((wishes, None).into(), Default::default());
+        Self { me, registry, cache, manager, rollouts, marks, wanted, turns, tries, present }
     }
 
     pub fn obeys_by_itself(&self) -> bool {
@@ -108,12 +110,23 @@ impl Orders {
             }
             Some(look)
         });
-        let first = async {
-            _ = timeout(LOCAL_TIMEOUT, self.registry.watch_wishes().wait_for(Option::is_some)).await;
+        tokio::join!(pins, evictions, self.return_from_absences(), self.marks.keep());
+    }
+
+    /// Never returns.
+    async fn return_from_absences(&self) {
+        _ = timeout(LOCAL_TIMEOUT, self.registry.watch_wishes().wait_for(Option::is_some)).await;
+        loop {
             _ = timeout(AFTER_A_FAILURE, self.catch_up()).await;
-            self.has_returned.send_replace(true);
-        };
-        tokio::join!(pins, evictions, first, self.marks.keep());
+            loop {
+                self.present.send_replace(Some(Instant::now()));
+                sleep(BETWEEN_LOOKS).await;
+                if !is_present(&self.present.borrow()) {
+                    break;
+                }
+            }
+            _ = timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await;
+        }
     }
 
     /// Returns once a load of these versions can evict nothing that the node has yet to pin.
@@ -129,9 +142,9 @@ impl Orders {
             let is_whole = |it: &VersionStatus| it.tiers.iter().any(|(_, bytes)| *bytes >= it.total_bytes);
             !all_are(|it| it.ready) && others.iter().any(|it| is_in_memory(it) || !all_are(is_whole))
         };
-        if !*self.has_returned.borrow() && self.obeys_by_itself() && self.registry.is_shared() && may_evict()
-        {
-            _ = self.has_returned.subscribe().wait_for(|it| *it).await;
+        let is_away = !is_present(&self.present.borrow());
+        if is_away && self.obeys_by_itself() && self.registry.is_shared() && may_evict() {
+            _ = self.present.subscribe().wait_for(is_present).await;
         }
     }
 
@@ -156,8 +169,9 @@ impl Orders {
             let look = self.look()?;
             let due = Vec::from_iter(look.duties.pins.iter().filter(|it| self.is_due(it, &look)));
             if due.is_empty() {
-                let disputed = self.marks.read(|it| it.disputed().find_map(|it| look.copies.get(&it)));
-                self.rollouts.take_up(&look.duties.rollouts, disputed.map(|it| &it.model));
+                let disputed = self.marks.read(|it| Vec::from_iter(it.disputed()));
+                let kept = disputed.iter().filter_map(|it| Some(look.copies.get(it)?.model.clone()));
+                self.rollouts.take_up(&look.duties.rollouts, kept.collect());
                 return Some(look);
             }
             for duty in due {
@@ -267,12 +281,27 @@ impl Orders {
             None if action == Action::Evict && look.copies.get(&model.digest).is_some_and(|it| it.leased) => {
                 Outcome::Leased
             }
-            None => return Outcome::Failed(OVERTAKEN.into()),
+            None => match self.if_already_so(action, model).await {
+                Some(outcome) => outcome,
+                None => return Outcome::Failed(OVERTAKEN.into()),
+            },
         };
         match outcome {
             _ if self.marks.save().await || outcome.is_obeyed(action) => outcome,
             Outcome::Failed(cause) | Outcome::Unsure(cause) => Outcome::Unsure(cause),
             _ => Outcome::Unsure("it refuses, but cannot remember that through a restart".into()),
+        }
+    }
+
+    /// A local command, or the agent's last life, may have left an order nothing to do.
+    async fn if_already_so(&self, action: Action, model: &ModelRef) -> Option<Outcome> {
+        let (_turn, cache) = (self.turn(action, model).await, self.cache.manage());
+        let is_pinned = cache.operators_pins().contains(&model.digest);
+        match action {
+            Action::Pin if cache.pins_are_volatile() => is_pinned.then_some(Outcome::DoneUntilReboot),
+            Action::Pin => is_pinned.then_some(Outcome::Done),
+            Action::Unpin => (!is_pinned).then_some(Outcome::Done),
+            _ => Some(self.act(Action::EvictDryRun, model).await).filter(|it| *it == Outcome::NotCached),
         }
     }
 
@@ -286,7 +315,11 @@ impl Orders {
         let outcome = self.manager.manage(action, model).await?;
         match action {
             Action::Pin => self.marks.note_command(Verb::Pin, model),
-            Action::Unpin => self.marks.note_command(Verb::Unpin, model),
+            Action::Unpin => {
+                self.marks.note_command(Verb::Unpin, model);
+                let (cache, digest) = (self.cache.manage(), model.digest);
+                _ = chainload_cache::apart(move || cache.note_unpinned_here(digest)).await;
+            }
             Action::Evict => self.marks.change(|it| it.handle_local_eviction(model.digest, heard)),
             _ => return Ok(outcome),
         }
@@ -345,6 +378,10 @@ impl Orders {
         }
         outcome_of(self.manager.act(action, model, given).await)
     }
+}
+
+fn is_present(since: &Option<Instant>) -> bool {
+    since.is_some_and(|it| it.elapsed() < LEAST_ABSENCE)
 }
 
 fn outcome_of(result: Result<Outcome, ManageError>) -> Outcome {

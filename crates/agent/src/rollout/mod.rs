@@ -71,7 +71,7 @@ pub struct Rollouts {
     agreed: Mutex<HashMap<String, Resolved>>,
     tag_trouble: Mutex<Option<String>>,
     /// A version that is kept because a local act and a fleet command did not see each other.
-    disputed: Mutex<Option<ModelRef>>,
+    disputed: Mutex<Vec<ModelRef>>,
     /// Something that the plan rests on has been learnt.
     news: Notify,
     /// Dropped once the next plan is made. A plan looks at every rollout, so those that begin together share one.
@@ -134,9 +134,18 @@ impl Rollouts {
 
     /// Where this node is not as the fleet was told to be.
     pub fn advice(&self) -> Option<String> {
+        const MOST_NAMED: usize = 16;
         let cause = "since a command or load here and a fleet command did not see each other; repeat the one that is meant";
-        let disputed = || Some(format!("it keeps {}, {cause}", self.disputed.lock().as_ref()?.short()));
-        self.tag_trouble.lock().clone().or_else(disputed)
+        let disputed = self.disputed.lock();
+        let mut names = Vec::from_iter(disputed.iter().take(MOST_NAMED).map(ModelRef::short));
+        names.extend(
+            (disputed.len() > MOST_NAMED).then(|| format!("and {} more", disputed.len() - MOST_NAMED)),
+        );
+        let keeps = (!names.is_empty()).then(|| format!("it keeps {}, {cause}", names.join(", ")));
+        [self.tag_trouble.lock().clone(), keeps]
+            .into_iter()
+            .flatten()
+            .reduce(|all, it| format!("{all}; {it}"))
     }
 
     /// Each version that a rollout wants here, and whether it is staged.
@@ -193,8 +202,8 @@ impl Rollouts {
     }
 
     /// Takes this node's rollouts, each with whether an eviction has withdrawn it, once the pins before them are in place.
-    pub fn take_up(&self, rollouts: &[(Rollout, bool)], disputed: Option<&ModelRef>) {
-        *self.disputed.lock() = disputed.cloned();
+    pub fn take_up(&self, rollouts: &[(Rollout, bool)], disputed: Vec<ModelRef>) {
+        *self.disputed.lock() = disputed;
         let mut ours = self.ours.lock();
         let before = ours.iter().map(|it| (&it.rollout.id, it.is_withdrawn.load(Relaxed)));
         if self.is_known.swap(true, Relaxed) && before.eq(rollouts.iter().map(|it| (&it.0.id, it.1))) {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 /// Of one tier. Each wipe leaves one behind, so the one that has been away longest is forgotten.
 const MOST_FOLDERS: usize = 8;
-/// Of unpins, and of evictions. Together they then take under 230 kB.
+/// Of unpins, and of evictions. Together they then take under 300 kB.
 pub(crate) const MOST_KEPT: usize = 800;
 
 pub(crate) const OBEYED: &str = "obeyed";
@@ -42,6 +42,12 @@ pub(crate) struct List {
     /// The times of the pins that only a declaration has asked for. Any later command for the version ends that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     declared: BTreeMap<Digest, Time>,
+    /// The times of the unpins that were given on this node. Another may be a fleet's old one, or end a declaration.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    unpinned_here: BTreeMap<Digest, Time>,
+    /// The list that last gave way to this one: when it began, and its clock. It may lie beneath the mount, and turn up again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    given: Option<(Time, Time)>,
     evictions: BTreeMap<Digest, Time>,
     /// Of each evicted version, the copies with lower ids than this are older, in whatever folder they turn up.
     #[serde(default)]
@@ -94,6 +100,10 @@ impl List {
         self.commands.get(&digest).is_some_and(|(_, name)| name.is_some())
     }
 
+    pub fn has_unpin(&self, digest: Digest) -> bool {
+        self.commands.get(&digest).is_some_and(|(_, name)| name.is_none())
+    }
+
     pub fn declared_pins(&self) -> impl Iterator<Item = Digest> {
         let stands = |(digest, at): &(&Digest, &Time)| {
             self.commands.get(digest).is_some_and(|it| it.0 == **at && it.1.is_some())
@@ -130,15 +140,27 @@ impl List {
         !self.is_blank() && self.began < other.began
     }
 
-    /// This one was begun while the true one was away. Its pins are given to that again, but nothing that would take one away.
+    pub fn note_unpinned_here(&mut self, digest: Digest) {
+        self.unpinned_here
+            .extend(self.commands.get(&digest).filter(|it| it.1.is_none()).map(|it| (digest, it.0)));
+    }
+
+    /// This one was begun while the true one was away. Its pins, and the unpins of this node's own, are given to that once.
     pub fn give_way_to(&mut self, true_one: Self) {
         let meanwhile = std::mem::replace(self, true_one);
         let declared = Vec::from_iter(meanwhile.declared_pins());
-        for (digest, name) in meanwhile.pins() {
-            match declared.contains(&digest) {
-                true => self.pin_as_declared(digest, name.clone(), meanwhile.clock),
-                false => self.command(digest, Some(name.clone()), meanwhile.clock),
+        let given = self.given.filter(|it| Some(it.0) == meanwhile.began).map_or(0, |it| it.1);
+        for (&digest, (at, name)) in meanwhile.commands.iter().filter(|it| it.1.0 > given) {
+            match name.clone() {
+                Some(name) if declared.contains(&digest) => {
+                    self.pin_as_declared(digest, name, meanwhile.clock)
+                }
+                None if meanwhile.unpinned_here.get(&digest) != Some(at) => {}
+                name => self.command(digest, name, meanwhile.clock),
             }
+        }
+        if !meanwhile.commands.is_empty() {
+            self.given = meanwhile.began.map(|began| (began, meanwhile.clock.max(given)));
         }
         self.clock = self.clock.max(meanwhile.clock);
     }
@@ -233,7 +255,9 @@ impl List {
         self.evictions_from =
             start_of_last(MOST_KEPT, self.evictions.values().copied()).max(self.evictions_from);
         self.commands.retain(|_, (at, name)| name.is_some() || *at >= self.unpins_from);
-        self.declared.retain(|digest, at| self.commands.get(digest).is_some_and(|it| it.0 == *at));
+        for marks in [&mut self.declared, &mut self.unpinned_here] {
+            marks.retain(|digest, at| self.commands.get(digest).is_some_and(|it| it.0 == *at));
+        }
         self.evictions.retain(|_, at| *at >= self.evictions_from);
         self.evicted_ids.retain(|digest, _| self.evictions.contains_key(digest));
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);

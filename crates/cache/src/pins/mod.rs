@@ -58,6 +58,8 @@ pub(crate) struct View {
     caught_up: BTreeMap<Tier, TierPath>,
     /// Of the copies of each version that the folders had when they were taken up.
     lowest_ids: BTreeMap<Digest, u64>,
+    /// Those of a list that another has replaced, until the ledger has heard of that.
+    former_pins: Vec<Digest>,
     /// Why the last look at the file failed.
     trouble: Option<Trouble>,
     /// A reboot would lose the file.
@@ -89,14 +91,21 @@ impl From<io::Error> for Trouble {
 }
 
 impl View {
+    fn give_way_to(&mut self, true_one: List) {
+        self.former_pins.extend(self.list.pins().map(|it| it.0));
+        self.list.give_way_to(true_one);
+    }
+
     fn take_if_newer(&mut self, found: List) {
         let mut own = std::mem::take(&mut self.list);
         // What was imported alone is no list yet.
         if own.is_blank() && !found.is_blank() {
             own = List::default();
         }
+        let pins = Vec::from_iter(own.pins().map(|it| it.0));
         if own.take_if_newer(found, &self.here) {
             own.join(self.imported.clone());
+            self.former_pins.extend(pins);
         }
         self.list = own;
     }
@@ -194,9 +203,13 @@ impl Pins {
         cause.map(|it| self.failure(it))
     }
 
-    /// Tells the ledger what to keep. Only `unpin` takes a pin from it.
+    /// Tells the ledger what to keep. Only an `unpin` takes a pin from it, never a list that lacks one.
     pub fn hold_in(&self, ledger: &mut Ledger) {
-        let View { list, here, .. } = &*self.view.lock();
+        let View { list, here, former_pins, .. } = &mut *self.view.lock();
+        former_pins
+            .drain(..)
+            .filter(|&it| list.has_unpin(it))
+            .for_each(|it| _ = ledger.set_pinned(it, false));
         ledger.pins_unknown =
             Tier::ALL.map(|tier| here.get(&tier).is_some_and(|it| it.has_pins && list.is_behind(it)));
         ledger.next_id = ledger.next_id.max(list.first_free_id());
@@ -272,7 +285,7 @@ impl Pins {
             let mut view = self.view.lock();
             // The state folder has been mounted late.
             match found.was_begun_before(&view.list) {
-                true => view.list.give_way_to(found),
+                true => view.give_way_to(found),
                 false => view.take_if_newer(found),
             }
             if written.is_empty() {

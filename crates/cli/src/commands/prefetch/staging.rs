@@ -59,10 +59,17 @@ pub fn await_staging(
     if let Some(why) = &fleet.registry_error {
         bail!("the rollout goes on, but may have more targets: {why}");
     }
-    match rollout.targets.unmatched(fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+    let present = || fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent);
+    let lack = match rollout.targets.unmatched(present().chain(&fleet.stopped)) {
+        Some(names) => Some(no_such_target(&names)),
+        None => rollout.targets.unmatched(present()).map(|names| {
+            anyhow::anyhow!("the fleet has no {names} that is running; it will be staged on its return")
+        }),
+    };
+    match lack {
         // A declared pool may have been scaled to nothing.
-        Some(names) if rollout.declared.is_some() => output::note(no_such_target(&names)),
-        Some(names) => return Err(no_such_target(&names)),
+        Some(lack) if rollout.declared.is_some() => output::note(lack),
+        Some(lack) => return Err(lack),
         None => {}
     }
     Ok(fleet)

@@ -12,6 +12,7 @@ mod logins;
 mod lost_answers;
 mod lost_members;
 mod one_node;
+mod out_of_touch;
 mod precedence;
 mod replacements;
 mod rollouts;
