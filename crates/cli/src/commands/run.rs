@@ -204,7 +204,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let held = || versions.iter().zip(&leases);
     let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
-    let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
+    let words: Vec<_> =
+        args.command.iter().map(|word| substitute(&args.command[0], word, &directories)).collect();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());

@@ -35,6 +35,25 @@ fn the_directory_streams_and_exit_code_pass_through() -> Result<()> {
 }
 
 #[test]
+fn cp_tar_and_find_see_the_files() -> Result<()> {
+    let ((cluster, model), copies) = (one_node()?, tempfile::tempdir()?);
+    let run = |words: &[&str]| -> Result<String> {
+        let mut run = command(&cluster, 0, &[&["run", &model.reference, "--"], words].concat());
+        let output = run.current_dir(copies.path()).output()?;
+        assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    };
+    run(&["cp", "-r", "{}", "a"])?;
+    run(&["tar", "cf", "tar", "{}"])?;
+    run(&["sh", "-c", "mkdir b && cp -a {} b; tar xf tar; chmod -R u+w ."])?;
+    assert!(!run(&["find", "{}", "-type", "f"])?.is_empty());
+    let path = run(&["echo", "{}"])?;
+    let (path, digest) = (path.trim().trim_start_matches('/'), model.reference.split_once('@').unwrap().1);
+    ["a", &format!("b/{digest}"), path].iter().try_for_each(|it| model.check(&copies.path().join(it)))
+}
+
+/// `run` cannot tell which program a variable will reach.
+#[test]
 fn tools_that_follow_no_link_see_the_files() -> Result<()> {
     let ((cluster, model), copies) = (one_node()?, tempfile::tempdir()?);
     let script = r#"cd $1; cp -r $0 a; cp -r $CHAINLOAD_MODEL_DIR b; chmod -R u+w .
