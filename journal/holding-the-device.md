@@ -37,6 +37,7 @@ So were those of a keeper that was stopped for over 2 s, since the agent then un
 | The command inherits the device, or a socket with that in its queue | Weighed. A command that has dropped its privileges could then answer other users' calls. |
 | **It inherits an io_uring that has the device registered, and allows nothing but to let go** | Built. Where io_uring is disabled, `run` and Python wait for the whole version. |
 
+- A `run` that is its container's first process [hands nothing down](bugs/D313-killed-container-never-ends.md), since no reader can outlive it.
 - A killed process whose call the gate had read cannot die until the device closes, and has not closed its own copy. So the keeper, or `run` in its place, unregisters the device.
 - If nobody has done so after 2 s, the agent kills those that have inherited it, with their descendants, before it unmounts. If one is stuck, it forces the unmount.
 

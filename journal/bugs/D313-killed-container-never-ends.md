@@ -7,6 +7,16 @@ Status: open
 
 **Cause.** Once a gate has taken a call, the kernel waits for the answer even after SIGKILL, until the last holder of the FUSE device lets go. The command holds that device itself, so that a dead gate makes it wait and not take files for absent. All who could make it let go have died with it.
 
-**Fix.** None was built. If the gate took its calls by a clone of the device, its death would fail just those calls. But a reader that lives could then take that failure for a missing file and succeed, which is worse than a hang.
+**Fixed where `run` is the first process.** No reader can outlive it there, so the command does not inherit the device. `run` and its keeper hold it, and both can always die.
 
-**Test.** `test_a_killed_container_ends_though_its_reader_waits_for_a_file` is expected to fail.
+**Still open** where a shell or an init is first, and for a Python reader. A kill of the whole container and a kill of only our own processes then leave the same thing behind: a reader with a call that the gate had taken, and nothing of ours that runs.
+The first needs that call to fail, and the second needs it to wait. The kernel ends it only when a device is closed, which SIGKILL does not do for a process that waits there.
+
+| option | why not |
+| --- | --- |
+| The gate takes its calls by a clone of the device, so its death fails just those | A reader that lives could take that failure for a missing file and succeed, which is worse than a hang. |
+| The ring lets go by itself, when the kernel queues the call's interrupt | A ring's requests are cancelled with the process that made them. |
+| FUSE's request timeout | It would end every long wait for a late file. |
+| Wait for the whole version if the gate is in the reader's container | Every such container would lose its early start. |
+
+**Test.** `test_a_killed_container_ends_though_its_reader_waits_for_a_file` passes with `run` first, and is expected to fail under a shell.

@@ -135,8 +135,9 @@ def test_a_restart_opens_no_file_of_a_version_that_is_immutable(cluster: Cluster
                 assert not select.select([events], [], [], 0)[0], "it visits its files"
 
 
+@pytest.mark.parametrize("run_is_first", [True, False])
 def test_a_killed_container_ends_though_its_reader_waits_for_a_file(
-    cluster: Cluster, held: HeldStore, gates: None
+    cluster: Cluster, held: HeldStore, gates: None, run_is_first: bool
 ) -> None:
     ref, box = cluster.publish("m", {"config.json": b"{}", "w.bin": b"late"}), cluster.dir / "box"
     (connections := cluster.dir / "connections").mkdir()
@@ -148,7 +149,8 @@ def test_a_killed_container_ends_though_its_reader_waits_for_a_file(
             f"agent --listen=127.0.0.1:0 --ram-dir={folder}/ram --state-dir={folder}/state --store={held.url}"
         )
         reader = f"run {ref} --early -- sh -c 'echo; exec cat {{}}/w.bin'"
-        script = f"export CHAINLOAD_SOCKET={folder}/socket; {BINARY} {agent} & exec {BINARY} {reader}"
+        reader = f"exec {BINARY} {reader}" if run_is_first else f"{BINARY} {reader}; exit"
+        script = f"export CHAINLOAD_SOCKET={folder}/socket; {BINARY} {agent} & {reader}"
         words = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script]
         with subprocess.Popen(words, stdout=subprocess.PIPE) as container:
             assert container.stdout and container.stdout.readline()
@@ -168,7 +170,7 @@ def test_a_killed_container_ends_though_its_reader_waits_for_a_file(
                 (connections / number / "abort").write_text("1")
             return not is_stuck
 
-    with known_bug("D313", "it never ends"):
+    with contextlib.nullcontext() if run_is_first else known_bug("D313", "it never ends"):
         assert all(ends(box / str(it)) for it in range(10)), "it never ends"
 
 

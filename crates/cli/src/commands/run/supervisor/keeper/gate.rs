@@ -14,7 +14,7 @@ use std::{
 
 use chainload_client::{Check, Lease, device::SealedDevice};
 use chainload_paths::gate::{VACATED, device_of_folder};
-use rustix::process::geteuid;
+use rustix::process::{geteuid, getpid};
 
 use crate::commands::run::supervisor::{descendants::Descendants, inherited::hand_down};
 
@@ -44,9 +44,12 @@ impl Gate {
     }
 
     /// With the mark by which the agent finds those who have it.
+    ///
+    /// No reader outlives a container's first process, so that keeps the device to itself. A reader that has it, and is
+    /// killed in a call along with all who could let go for it, can never finish dying.
     pub fn hand_down(&self) -> io::Result<()> {
         hand_down(chainload_paths::gate::mark(&self.alive)?)?;
-        hand_down(&self.device)
+        if getpid().is_init() { Ok(()) } else { hand_down(&self.device) }
     }
 
     pub fn has_died(&self) -> bool {
