@@ -12,6 +12,7 @@ from typing import Any
 from weakref import WeakSet
 
 from ._errors import REFUSALS, BadRequest, Denied, Error, ProtocolError
+from ._memory_file import memory_file
 from ._paths import is_entrusted_to
 
 PROTOCOL = 1
@@ -97,7 +98,7 @@ class Connection:
     @contextmanager
     def copy_ranges(self, name: str, ranges: list[tuple[int, int]]) -> Iterator[int]:
         """The descriptor of a private file of the same size, with just these ranges of the load."""
-        copy = os.memfd_create("chainload-ranges")
+        copy = memory_file("chainload-ranges")
         with open(copy, "wb") as file:
             for start, end in ranges:
                 self.send(op="read", file=name, range=(start, end))

@@ -23,6 +23,7 @@ from .._errors import Error
 from .._first_process import become_killable
 from .._gate import is_bypassed, may_wait_in
 from .._keeper_main import Heirs, is_our_proc, processes, prove, send
+from .._memory_file import memory_file
 from .._version import Version
 from .badge import CLOSED, Badge
 from .device import let_go
@@ -44,7 +45,7 @@ class Watcher:
         become_killable()
         # Every fork has this mapping, also a daemon that has left its parent and closed all descriptors.
         self._name = f"chainload-reader-{uuid.uuid4()}"
-        with open(os.memfd_create(self._name), "wb") as badge:
+        with open(memory_file(self._name), "wb") as badge:
             badge.truncate(1)
             # It lasts until `stop`, since an engine may keep only the path, and let the `Model` be collected.
             self._badges = [Badge(badge.fileno())]
