@@ -9,13 +9,14 @@ from typing import Any
 
 import pytest
 from checks import checkpoint, read_folder, size
-from conftest import BINARY, Cluster, known_bug, require
+from conftest import BINARY, Cluster, require
 from hub import Hub
 from test_first_run import PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
 from test_first_run import machine as machine
 from test_hub import hub as hub
 
 WEIGHTS = "import os; print(os.path.realpath(hf_hub_download('org/llama', 'model.safetensors')))"
+PAUSE = "print(); open(0).read()"
 
 
 def by_name(code: str) -> list[str]:
@@ -169,17 +170,44 @@ open(f"{folder}/other")"""
         assert all(it.exists() for it in machine.cache.rglob("*"))
 
 
-def test_a_second_save_replaces_the_first(hub: Hub, machine: Machine) -> None:
-    hub.push("org/llama", checkpoint())
-    for text in "first", "second":
-        code = f"""import os
+def saving(text: str, before: str = "", after: str = "") -> list[str]:
+    return by_name(f"""import os
 path = snapshot_download("org/llama") + "/merged"
+{before}
 open(path + ".tmp", "w").write("{text}")
-os.replace(path + ".tmp", path)"""
-        machine.run(URL, "--", *by_name(code))
-    found = snapshot(machine)["merged"]
-    with known_bug("E210", "the first save"):
-        assert found == b"second", "it reads the first save"
+os.replace(path + ".tmp", path)
+{after}""")
+
+
+@pytest.mark.parametrize("is_on_another_disk", [False, True])
+def test_a_second_save_replaces_the_first(
+    hub: Hub, machine: Machine, cluster: Cluster, is_on_another_disk: bool
+) -> None:
+    hub.push("org/llama", files := checkpoint())
+    cache = {"HF_HUB_CACHE": str(cluster.dir if is_on_another_disk else machine.cache)}
+    for text in "first", "second":
+        machine.run(URL, "--", *saving(text), **cache)
+    assert snapshot(machine, **cache) == files | {"merged": b"second"}
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_the_later_save_stays_whichever_command_ends_last(hub: Hub, machine: Machine, is_last: bool) -> None:
+    hub.push("org/llama", checkpoint())
+    slow = machine.start(URL, "--", *saving("slow", **{"before" if is_last else "after": PAUSE}))
+    assert slow.stdout and slow.stdout.readline()
+    machine.run(URL, "--", *saving("quick"))
+    output_of(slow)
+    assert snapshot(machine)["merged"] == (b"slow" if is_last else b"quick")
+
+
+def test_a_save_spares_a_file_that_the_command_was_never_shown(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    run = machine.start(URL, "--", *saving("saved", before=PAUSE))
+    assert run.stdout and run.stdout.readline()
+    (theirs := machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
+    (theirs / "merged").write_text("own")
+    assert "File exists" in run.communicate()[1]
+    assert read_folder(theirs) == {"merged": b"own"}
 
 
 def test_a_command_keeps_its_folder_whatever_else_ends(hub: Hub, machine: Machine) -> None:
