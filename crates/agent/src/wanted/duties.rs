@@ -79,6 +79,8 @@ struct Done {
     evicted_here: u64,
     /// Up to this number there may be an unpin or an eviction that is due, and that the record no longer has.
     missed: u64,
+    /// An unpin that is due, which the record may drop before the node can obey it.
+    unpin: u64,
     is_pinned_by_order: bool,
     /// The ticket of the last local act, while that is unsettled.
     unsettled: Option<u64>,
@@ -302,14 +304,15 @@ impl Done {
     ) -> (Option<Duty>, Option<Duty>) {
         // The record keeps every pin that stands, and every eviction that holds a rollout back.
         let lacks_pin = self.is_pinned_by_order && orders.iter().all(|it| it.verb != Verb::Pin);
-        let is_recorded = orders.iter().any(|it| it.number == self.missed);
-        let missed = [(Verb::Unpin, lacks_pin), (Verb::Evict, !is_recorded && rollout == 0)]
-            .into_iter()
-            .filter(|it| it.1);
-        let missed =
-            Vec::from_iter(missed.filter_map(|(verb, _)| {
-                Some(Order::new(verb, &held?.model, &Targets::default(), self.missed))
-            }));
+        let lacks = |number| orders.iter().all(|it| it.number != number);
+        let missed = [
+            (Verb::Unpin, self.missed, lacks_pin),
+            (Verb::Unpin, self.unpin, lacks(self.unpin)),
+            (Verb::Evict, self.missed, lacks(self.missed) && rollout == 0),
+        ];
+        let missed = Vec::from_iter(missed.into_iter().filter(|it| it.2).filter_map(|(verb, number, _)| {
+            Some(Order::new(verb, &held?.model, &Targets::default(), number))
+        }));
         let mut orders = Vec::from_iter(missed.iter().chain(orders));
         orders.sort_by_key(|it| it.number);
 
@@ -338,12 +341,9 @@ impl Done {
         }
         // One that was overtaken must not come back when the later pin or rollout ends.
         eviction.take_if(|it| is_pinned || it.number < rollout).inspect(|it| self.conclude(it.number, false));
-        self.missed = eviction
-            .iter()
-            .chain(pin.iter().filter(|it| it.number == self.missed))
-            .map(|it| it.number)
-            .max()
-            .unwrap_or(0);
+        self.missed = eviction.as_ref().map_or(0, |it| it.number);
+        self.unpin =
+            pin.as_ref().filter(|it| it.action == Action::Unpin && !it.is_local).map_or(0, |it| it.number);
         (pin, eviction)
     }
 

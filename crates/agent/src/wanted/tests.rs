@@ -229,6 +229,28 @@ fn a_node_that_has_missed_more_than_the_record_remembers_still_obeys_and_keeps_t
 }
 
 #[test]
+fn an_unpin_that_a_node_has_yet_to_carry_out_stays_due_once_the_record_has_dropped_it() {
+    for is_by_hand in [false, true] {
+        let mut record = Record::default();
+        let mut node = Machine::with([0], &mut record);
+        if is_by_hand {
+            node.act(Some(Verb::Pin), 0)
+        } else {
+            record.order(Verb::Pin, 0, 0)
+        }
+        node.catch_up(&mut record, None);
+        record.order(Verb::Unpin, 0, 0);
+        assert_eq!(node.review(&record).pins.len(), 1);
+        record.evict_others(1, &targets(0));
+        node.review(&record);
+        record.evict_others(MOST_SPENT + 2, &targets(0));
+        node.restart();
+        node.catch_up(&mut record, None);
+        assert_eq!((node.cached, node.pinned), ([0].into(), [].into()));
+    }
+}
+
+#[test]
 fn a_disk_that_returns_late_loses_what_was_evicted_and_keeps_what_was_loaded_since() {
     let ([evicted, reloaded, idle], mut record) = ([0, 1, 2], Record::default());
     let mut node = Machine::with(0..3, &mut record);
