@@ -4,7 +4,7 @@ Status: open
 **Found by** a reading of the known limits, by a model. [The journal](../prefetch-pacing.md#what-is-left) admitted it.
 
 **How it shows.** Promise 38 gives a prefetch half of the link. An agent that has moved nothing since it started holds nothing back for 2 s, which left a server's p99 at 47 ms in a run of 21 s.
-That recurs, at most once a minute, when a measurement [expires](P4-pacing-starves-prefetch.md). Behind a peer that is itself held back, it measures too little, and takes a quarter.
+That recurs, every 45 to 90 s of a long prefetch, when a measurement [expires](P4-pacing-starves-prefetch.md). Behind a peer that is itself held back, it measures too little, and takes a quarter.
 
 **Cause.** An agent is never told a link's speed, and learns it only by filling the link.
 

@@ -17,8 +17,10 @@ const SAMPLE_CHUNKS: u64 = 8;
 const PAUSE: Duration = Duration::from_secs(1);
 /// A chain takes about this many samples to reach its pace.
 const WARM_UP: u32 = 4;
-/// Bytes held back for each that was measured. The shortest measurement lasts a minute, and a model's load far longer.
+/// Bytes held back for each that was measured. The shortest measurement lasts a minute.
 const TRUST: u64 = 16;
+/// At most what the link was seen to carry in so many seconds: a load of any length may have gone at the pace of storage.
+const MOST_TRUSTED_SECONDS: u64 = 45;
 
 #[derive(Default)]
 pub struct LinkRate {
@@ -51,7 +53,8 @@ impl LinkRate {
             self.began = Some((total, now));
             if !std::mem::take(&mut self.is_held) {
                 self.samples = self.samples.saturating_add(1);
-                self.credit = self.credit.saturating_add(bytes.saturating_mul(TRUST));
+                let credit = self.credit.saturating_add(bytes.saturating_mul(TRUST));
+                self.credit = credit.min(self.best.saturating_mul(MOST_TRUSTED_SECONDS));
             }
         }
     }
@@ -109,6 +112,18 @@ mod tests {
             rate.handle_total(total, 1000, start + SAMPLE * step);
         }
         assert_eq!(rate.best(), Some(20_000_000));
+    }
+
+    #[test]
+    fn a_long_load_from_slow_storage_holds_a_prefetch_back_no_longer_than_a_short_one() {
+        let (mut rate, start) = (LinkRate::default(), Instant::now());
+        (0..2000).for_each(|step| rate.handle_total(u64::from(step) * 10_000, 1000, start + SAMPLE * step));
+        let mut seconds = 0;
+        while let Some(best) = rate.best() {
+            rate.handle_held_back(best as u32 / 2);
+            seconds += 1;
+        }
+        assert!((60..=100).contains(&seconds), "{seconds}");
     }
 
     #[test]
