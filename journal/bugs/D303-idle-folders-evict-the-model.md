@@ -11,4 +11,4 @@ Status: fixed
 
 **Test.** `parts::the_folders_of_idle_parts_give_way_to_a_new_one_even_while_another_is_handed_over`.
 
-**Cost.** Such a load waits for their links to go, for 5 s at most. Other versions keep up to 32 idle folders each.
+**Cost.** Such a load waits for their links to go, for 5 s at most. Other versions kept up to 32 idle folders each, until [D400](D400-idle-folders-keep-out-another-model.md).

@@ -125,10 +125,19 @@ def test_a_load_that_lacks_real_room_queues_behind_one_that_has_it(cluster: Clus
     load = agent.spawn("run", first, "--", "true")
     wait_until(lambda: '"fetching"' in agent.command("status", "--json").stdout)
     code = agent.command("run", second, "--no-wait", "--", "true").returncode
+    assert code == 75, "the later load did not queue"
+    later = agent.spawn("run", second, "--", "true")
+    wait_until(lambda: "(loading)" in agent.command("status", "--json").stdout)
+    assert starts(agent, publish(cluster, "c", 10), "--no-wait"), "one that has room waits too"
     held.release_all()
-    load.wait()
-    with known_bug("D222", "the later load did not queue"):
-        assert code == 75, "the later load did not queue"
+    assert (load.wait(), later.wait()) == (0, 0)
+
+
+def test_a_load_that_is_too_large_for_the_file_system_takes_no_page(cluster: Cluster, held) -> None:
+    agent, large = with_less_ram_than_its_cap(cluster, store=held.url), {"w.bin": os.urandom(40 << 20)}
+    words = ["run", cluster.publish("a", large), "--timeout=20", "--", "true"]
+    refused = agent.command(*words, stderr=subprocess.PIPE)
+    assert refused.returncode == 1 and "No space left" in refused.stderr, refused
 
 
 def test_neither_a_stalled_prefetch_nor_its_own_set_holds_a_reader_up(cluster: Cluster, held) -> None:

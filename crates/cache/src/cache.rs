@@ -192,7 +192,7 @@ impl Cache {
     pub fn tidy(&self) {
         self.ledger().refresh();
         self.ledger().keep_to_caps();
-        idle_parts::sweep(&mut self.ledger(), |_, _| true);
+        idle_parts::sweep(&mut self.ledger(), idle_parts::KEPT_PARTS, |_, _| true);
         names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();
         self.pins.tick(&self.ledger);

@@ -5,7 +5,7 @@ use std::ops::{Add, Index, IndexMut, Sub};
 use chainload_model::Tier;
 
 /// A number of bytes in each tier. Subtraction stops at zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Space(pub [u64; 3]);
 
 impl Space {

@@ -40,7 +40,7 @@ pub enum Failure {
     TooLarge = 73,
     /// The outcome is unknown: the command failed, but its change may have taken effect. Look, or run it again.
     OutcomeUnknown = 74,
-    /// The version does not fit now, or its room is being drained for an earlier load, and `--no-wait` was given.
+    /// The version does not fit now, or an earlier load needs its room, and `--no-wait` was given.
     NoRoom = 75,
     /// The version is leased, pinned or loading, so it cannot be evicted.
     InUse = 76,

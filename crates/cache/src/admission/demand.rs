@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use chainload_model::DifferenceName;
+use chainload_model::{DifferenceName, Digest, ModelRef};
 
 use crate::{
     Placement, Priority, Request,
@@ -42,6 +42,15 @@ impl Demand {
         let order = requests.iter().map(|request| distinct.partition_point(|it| key(it) < key(request)));
         let items = distinct.iter().map(|request| Item::new(request, placement, granules));
         Self { items: items.collect(), order: order.collect(), placement, priority, has_lease }
+    }
+
+    /// That of its first request.
+    pub fn model(&self) -> &ModelRef {
+        &self.items[self.order[0]].model
+    }
+
+    pub fn wants(&self, version: Digest) -> bool {
+        self.items.iter().any(|it| it.model.digest == version)
     }
 
     pub fn is_plain_reader(&self) -> bool {

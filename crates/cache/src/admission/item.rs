@@ -25,6 +25,13 @@ pub(crate) struct Item {
     placement: Placement,
 }
 
+/// Two that are equal can share one copy.
+impl PartialEq for Item {
+    fn eq(&self, other: &Self) -> bool {
+        self.model.digest == other.model.digest && self.sizes.part == other.sizes.part
+    }
+}
+
 impl Item {
     pub fn new(request: &Request, placement: Placement, granules: Space) -> Self {
         let part = request.part.clone().unwrap_or_else(|| Arc::new(Part::whole(&request.manifest)));

@@ -3,6 +3,8 @@
 pub(crate) mod demand;
 pub(crate) mod item;
 pub(crate) mod outlook;
+mod passing;
+pub(crate) mod real_room;
 mod refusal;
 mod reserve;
 pub(crate) mod room;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::Part;
 
 use crate::{
-    AdmitError, Placement, Priority, Tier,
+    AdmitError, Priority,
     admission::{
         demand::Demand,
         refusal::explain,
@@ -20,8 +20,7 @@ use crate::{
         plan::{Hold, Need, RoomPlan, Step},
         ranking::LOWEST,
     },
-    queue::{Delay, MAKING_ROOM, Place, WaitKind},
-    space::Space,
+    queue::{Delay, MAKING_ROOM, WaitKind},
 };
 
 pub(super) enum Move {
@@ -51,27 +50,6 @@ pub(super) fn next_step<M: TierBackend>(
         }
     }
     plan.admit(needs, demand.placement)
-}
-
-/// A reader that fits in one memory tier need not wait behind loads that can use only the other.
-pub(super) fn pass<M: TierBackend>(
-    demand: &Demand,
-    place: Place,
-    ledger: &Ledger<M>,
-    plan: &RoomPlan,
-    needs: &[Need],
-) -> Option<Step> {
-    let tier = ledger.queue.tier_left_alone(place)?;
-    (demand.priority == Priority::Reader && demand.placement.tiers().contains(&tier)).then_some(())?;
-    let other = if tier == Tier::Ram { Tier::Accel } else { Tier::Ram };
-    let keeps_off = |&(_, growth): &(ReplicaId, Space)| growth[other] == 0;
-    let confined = needs.iter().map(|it| Need {
-        cached: it.cached.filter(keeps_off),
-        held: it.held.filter(keeps_off),
-        ..*it
-    });
-    Some(plan.admit(&Vec::from_iter(confined), Placement::Only(tier)))
-        .filter(|step| !matches!(step, Step::Wait { .. }))
 }
 
 /// `rises` are the copies whose files it has already tried to move.
@@ -117,7 +95,7 @@ pub(super) fn take_step<M: TierBackend>(
         return Err(MAKING_ROOM);
     }
     match cut {
-        Cut::None(spots) => reserve(&demand.items, ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
+        Cut::None(spots) => reserve(demand, ledger, spots).map(Move::Claim),
         Cut::Demote(id) => Ok(Move::Demote(id)),
         Cut::Rise(id, part) => Ok(Move::Rise(id, part)),
         Cut::Evict(victims) => Ok(Move::Evict(victims)),

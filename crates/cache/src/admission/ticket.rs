@@ -13,9 +13,10 @@ use crate::{
     admission::{
         demand::{Demand, is_copying},
         item::Item,
+        passing::pass,
         refusal::{check_lost_room, check_own_room, never_fits},
         room::Room,
-        step::{Move, next_step, pass, take_step},
+        step::{Move, next_step, take_step},
     },
     ledger::{
         Demotion, Ledger,
@@ -27,6 +28,7 @@ use crate::{
         rise::Rise,
     },
     queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
+    space::Space,
 };
 
 /// The kernel announces no end of an `flock`, so waiting loads look again this often.
@@ -38,7 +40,7 @@ const CANCEL_GRACE: Duration = Duration::from_millis(200);
 
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
-    pub(crate) demand: Demand,
+    pub(crate) demand: Arc<Demand>,
     no_wait: bool,
     place: Place,
     /// While this is false, it waits where it would have evicted.
@@ -86,10 +88,11 @@ impl Ticket {
     /// # Panics
     /// If there is no request. The first one's terms hold for all, and those of one version must name one part.
     pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
+        let demand = Arc::new(Demand::of(&requests, ledger.tiers.granules()));
         Self {
-            demand: Demand::of(&requests, ledger.tiers.granules()),
             no_wait: requests[0].no_wait,
-            place: ledger.queue.join(&requests),
+            place: ledger.queue.join(demand.clone()),
+            demand,
             may_evict: true,
             has_called_gate: true,
             must_call_gate: false,
@@ -109,7 +112,7 @@ impl Ticket {
         now: Duration,
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
     ) -> Decision<M::Replica> {
-        ledger.refresh_for(|digest| self.demand.items.iter().any(|it| it.model.digest == digest));
+        ledger.refresh_for(|digest| self.demand.wants(digest));
         if !self.needs_no_room(ledger) {
             ledger.refresh();
         }
@@ -205,6 +208,23 @@ impl Ticket {
     /// Whether a copy that it could use would have to grow by more than is free.
     pub(crate) fn outgrows_its_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         self.demand.items.iter().any(|it| it.reserved(ledger).is_none() && it.outgrows(ledger))
+    }
+
+    /// Whether it would wait less, or evict less, if idle parts had no folders.
+    pub(crate) fn needs_room_of_folders<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let (demand, placement) = (&self.demand, self.demand.placement);
+        if placement.is_disk() || self.needs_no_room(ledger) {
+            return false;
+        }
+        let mut folders = Vec::from_iter(ledger.entries().map(|(_, it)| (it.replica.id, it.idle_folders())));
+        folders.retain(|it| it.1 != Space::default());
+        !folders.is_empty() && {
+            let plan = demand.plan(ledger, demand.asker(ledger));
+            let needs = demand.needs(ledger, &plan);
+            let step = plan.admit(&needs, placement);
+            !matches!(step, Step::Place(_))
+                && step != plan.after(folders.into_iter()).admit(&needs, placement)
+        }
     }
 
     /// It is its turn, and whatever else is cached could not change where it goes.

@@ -5,7 +5,7 @@ use std::{ops::Deref, sync::Arc};
 
 use chainload_model::Part;
 
-use crate::{ledger::contents::Contents, space::Space};
+use crate::{admission::real_room::FileSystem, ledger::contents::Contents, space::Space};
 
 /// Tells a lease from the others on its replica, and from earlier ones.
 pub type LeaseId = u64;
@@ -34,6 +34,11 @@ pub trait TierBackend {
 
     fn withheld(&self) -> Withheld {
         Withheld::default()
+    }
+
+    /// Those of the memory tiers that have a limit.
+    fn file_systems(&self) -> Vec<FileSystem> {
+        Vec::new()
     }
 
     /// What a file's size is rounded up to.

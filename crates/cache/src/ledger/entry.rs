@@ -278,6 +278,13 @@ impl<R: StoredReplica> Entry<R> {
         if self.parts.iter().any(|it| **it == *part) { Space::default() } else { self.folder(part) }
     }
 
+    /// Those of the parts that nobody uses.
+    pub fn idle_folders(&self) -> Space {
+        let is_idle =
+            |part: &&Arc<Part>| !self.claims().any(|it| it.1 == *part) && !self.replica.is_leased_for(part);
+        self.parts.iter().skip(1).filter(is_idle).map(|it| self.folder(it)).sum()
+    }
+
     fn folder(&self, part: &Part) -> Space {
         self.replica.layout.folder_space(&self.replica.manifest, part)
     }

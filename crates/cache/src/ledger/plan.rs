@@ -87,6 +87,11 @@ impl RoomPlan {
         })
     }
 
+    /// Whether they would fit in this room, beside those of their copies that cannot be evicted.
+    pub fn fits_in(&self, needs: &[Need], placement: Placement, room: Space) -> bool {
+        choices(&only_held(needs)).any(|needs| self.place(&needs, placement, room).is_some())
+    }
+
     /// `None` if they fit beside what cannot be evicted now, and otherwise a [`Step::Wait`].
     pub fn wait_for(&self, needs: &[Need], placement: Placement) -> Option<Step> {
         let is_free = |candidate: &Candidate| candidate.hold == Hold::Free;

@@ -60,7 +60,7 @@ impl Admitter {
                 .while_it_needs_room(tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)))
                 .await;
         }
-        queued.drop_idle_parts().await;
+        let mut patience = FOR_IDLE_PARTS;
         queued.1.may_evict = !placement.is_disk();
         let (mut last_poll, has_a_service) = (Duration::ZERO, self.ledger.lock().tiers.gate.is_a_service());
         let admitted = loop {
@@ -70,6 +70,7 @@ impl Admitter {
             }
             queued.1.has_called_gate |= !has_a_service;
             let polled = Instant::now();
+            queued.drop_idle_parts(&mut patience).await;
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let (decision, cue) = {
                 let mut ledger = self.ledger.lock();
@@ -163,8 +164,9 @@ impl Admitter {
             apart(move || disk.create(replica, part)).await??;
         } else {
             make_real_room(&fill, asker).await;
-            self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             let mut late_room = LateRoom::of(&fill);
+            late_room.check_size()?;
+            self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             while let Err(error) = replica.create_with(&fill.folder) {
                 if error.kind() == std::io::ErrorKind::StorageFull {
                     replica.handle_write_error(&error);
@@ -180,21 +182,25 @@ impl Admitter {
 }
 
 impl Queued<'_> {
-    /// Those of its own versions, if it needs their room. Otherwise it would take files instead, or be refused.
-    async fn drop_idle_parts(&self) {
-        let (items, began) = (&self.1.demand.items, Instant::now());
-        let may_go =
-            |digest, part: &_| items.iter().any(|it| it.model.digest == digest && *it.sizes.part != *part);
+    /// If it needs the room of their folders. Otherwise it would take files instead, or wait, or be refused.
+    async fn drop_idle_parts(&self, patience: &mut Duration) {
+        let (demand, ticket) = (&self.1.demand, &self.1);
         let is_due_again = || {
             let ledger = &mut *self.0.lock();
-            self.1.outgrows_its_room(ledger) && {
-                let is_due_again = idle_parts::sweep(ledger, may_go);
+            let needs_all = ticket.needs_room_of_folders(ledger);
+            let may_go = |digest, part: &_| match demand.items.iter().find(|it| it.model.digest == digest) {
+                Some(own) => *own.sizes.part != *part,
+                None => needs_all,
+            };
+            (needs_all || ticket.outgrows_its_room(ledger)) && {
+                let is_due_again = idle_parts::sweep(ledger, 0, may_go);
                 ledger.refresh_for(|_| false);
                 is_due_again && ledger.tiers.gate_answers
             }
         };
-        while is_due_again() && began.elapsed() < FOR_IDLE_PARTS {
+        while is_due_again() && !patience.is_zero() {
             tokio::time::sleep(POLL_INTERVAL).await;
+            *patience = patience.saturating_sub(POLL_INTERVAL);
         }
     }
 

@@ -7,7 +7,12 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use chainload_watchdog::Patience;
 
-use crate::{Fill, admission::ticket::POLL_INTERVAL, ledger::backend::StoredReplica, space::Space};
+use crate::{
+    Fill,
+    admission::{real_room::FileSystem, ticket::POLL_INTERVAL},
+    ledger::backend::{StoredReplica, TierBackend},
+    space::Space,
+};
 
 /// With no page coming back for this long, the file system is simply full.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -24,6 +29,18 @@ pub struct LateRoom<'a> {
 impl<'a> LateRoom<'a> {
     pub fn of(fill: &'a Fill) -> Self {
         Self { fill, times_full: fill.replica().times_full.load(Relaxed), tries: 0 }
+    }
+
+    /// Fails if the load is sure to run out, so that it takes no page from any other.
+    pub(super) fn check_size(&self) -> io::Result<()> {
+        let needed = Space([self.fill.total_bytes() - self.fill.held_bytes(); 3]);
+        let has_room =
+            |it: &FileSystem| it.has_room(needed.least(self.fill.replica().layout.space), Space::default());
+        let file_systems = self.fill.copier.ledger.lock().tiers.file_systems();
+        if file_systems.iter().all(has_room) {
+            return Ok(());
+        }
+        self.lacking_bytes().err().filter(|it| it.kind() == io::ErrorKind::StorageFull).map_or(Ok(()), Err)
     }
 
     /// Due after a try has failed. Returns whether that found the file system full, and it now has room.
@@ -73,7 +90,7 @@ impl<'a> LateRoom<'a> {
             let found = rustix::fs::statvfs(&*replica.folders.of(tier).root())?;
             match found.f_blocks * found.f_frsize {
                 0 => Ok(0), // It has no limit.
-                size if size < all[tier] => Err(io::ErrorKind::StorageFull.into()),
+                size if size < all[tier] => Err(rustix::io::Errno::NOSPC.into()),
                 _ => Ok(needed[tier].saturating_sub(found.f_bavail * found.f_frsize)),
             }
         };

@@ -1,12 +1,13 @@
 //! Keeps the memory tiers within the room that their file systems really have, by the disk's [rule](crate::disk):
-//! a load that would pass it evicts idle copies if that is enough, and otherwise fails when it runs out.
-
-use std::os::unix::fs::MetadataExt;
+//! a load that would pass it evicts idle copies if that is enough, and otherwise fails.
 
 use crate::{
     Fill, Placement, Tier,
     admission::ticket::POLL_INTERVAL,
-    ledger::{backend::StoredReplica, need::Asker},
+    ledger::{
+        backend::{StoredReplica, TierBackend},
+        need::Asker,
+    },
     shared::Ledger,
     space::Space,
 };
@@ -42,20 +43,12 @@ fn evict_for(ledger: &mut Ledger, fill: &Fill, asker: Asker) -> bool {
 
 /// Whether the load's file systems can take all that is reserved on them, once so much has been freed.
 fn has_room(ledger: &Ledger, fill: &Fill) -> impl Fn(Space) -> bool + use<> {
-    let filling = ledger.entries().filter(|(_, it)| it.is_being_filled() && !it.replica.has_run_out());
-    let unwritten: Space = filling.map(|(_, it)| it.charge - it.replica.chunks.lock().bytes).sum();
-    let device = |tier| Some(ledger.tiers.root(tier)?.metadata().ok()?.dev());
-    let room_beside = |tier| {
-        // A file system with no limit has no size.
-        let found = rustix::fs::statvfs(&**ledger.tiers.root(tier)?).ok().filter(|it| it.f_blocks > 0)?;
-        let sharers = Vec::from_iter(Tier::MEMORY.into_iter().filter(|&it| device(it) == device(tier)));
-        Some((sharers, found.f_bavail.saturating_mul(found.f_frsize)))
+    let filling = || ledger.entries().filter(|(_, it)| it.is_being_filled() && !it.replica.has_run_out());
+    let look = |is_measured| {
+        let unwritten: Space = filling().map(|(_, it)| it.unwritten(is_measured)).sum();
+        let mut ours = ledger.tiers.file_systems();
+        ours.retain(|it| it.share_of(fill.replica().layout.space) > 0);
+        move |freed| ours.iter().all(|it| it.has_room(unwritten, freed))
     };
-    let rooms = Vec::from_iter(fill.replica().layout.tiers().filter_map(room_beside));
-    move |freed| {
-        rooms.iter().all(|(sharers, available)| {
-            let sum = |space: Space| sharers.iter().map(|&tier| space[tier]).sum::<u64>();
-            sum(unwritten).saturating_sub(sum(freed)) <= *available
-        })
-    }
+    Some(look(false)).filter(|has_room| has_room(Space::default())).unwrap_or_else(|| look(true))
 }

@@ -1,13 +1,14 @@
 //! Whose turn it is for space: readers before prefetches, and otherwise in order of arrival.
+//! A load may still [pass](crate::admission::passing) those that are stuck.
 
 mod drain;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use chainload_model::{Digest, ModelRef};
+use chainload_model::Digest;
 
 use crate::{
-    Placement, Priority, Request, Tier, WaitingFor, ledger::contents::PartOfCopy, queue::drain::Drains,
+    Priority, WaitingFor, admission::demand::Demand, ledger::contents::PartOfCopy, queue::drain::Drains,
     space::Space,
 };
 
@@ -43,16 +44,14 @@ impl WaitKind {
         matches!(self, Self::Moving | Self::Copying)
     }
 
-    /// Those behind may pass it, into a tier that it cannot use.
+    /// Those behind may pass it, into room that is of no use to it.
     pub fn is_stuck(self) -> bool {
         matches!(self, Self::Blocked | Self::Copying)
     }
 }
 
 struct Waiter {
-    /// Never empty.
-    models: Vec<ModelRef>,
-    placement: Placement,
+    demand: Arc<Demand>,
     kind: WaitKind,
     /// From when it is a reader that is first in line, and blocked.
     drains: Option<Drains>,
@@ -62,16 +61,15 @@ struct Waiter {
 #[derive(PartialEq)]
 pub(crate) struct Ahead {
     first: Option<(Place, WaitKind)>,
-    /// The tier in which it might pass them, and whether it may do so now.
-    way_past: Option<(Tier, bool)>,
+    /// They are all stuck.
+    may_pass: bool,
 }
 
 impl Queue {
-    pub fn join(&mut self, requests: &[Request]) -> Place {
+    pub fn join(&mut self, demand: Arc<Demand>) -> Place {
         self.next_number += 1;
-        let place = (requests[0].priority, self.next_number);
-        let (models, placement) = (requests.iter().map(Request::model).collect(), requests[0].placement);
-        self.waiters.insert(place, Waiter { models, placement, kind: WaitKind::Moving, drains: None });
+        let place = (demand.priority, self.next_number);
+        self.waiters.insert(place, Waiter { demand, kind: WaitKind::Moving, drains: None });
         place
     }
 
@@ -84,12 +82,12 @@ impl Queue {
     }
 
     pub fn wants(&self, version: Digest) -> bool {
-        self.waiters.values().flat_map(|waiter| &waiter.models).any(|model| model.digest == version)
+        self.waiters.values().any(|it| it.demand.wants(version))
     }
 
     /// What comes free on disk just now is meant for a load.
     pub fn is_making_room_on_disk(&self) -> bool {
-        self.waiters.values().any(|it| it.placement.is_disk() && it.kind.ends_by_itself())
+        self.waiters.values().any(|it| it.demand.placement.is_disk() && it.kind.ends_by_itself())
     }
 
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
@@ -111,22 +109,22 @@ impl Queue {
 
     pub fn look_ahead(&self, place: Place) -> Ahead {
         let first = self.ahead_of(place).next().map(|(&place, it)| (place, it.kind));
-        let tier = first.filter(|it| it.1.is_stuck()).and_then(|_| self.tier_left_alone(place));
-        Ahead { first, way_past: tier.map(|tier| (tier, self.check_passing(place).is_ok())) }
+        Ahead {
+            first,
+            may_pass: first.is_some_and(|it| it.1.is_stuck()) && self.check_passing(place).is_ok(),
+        }
     }
 
     /// For a load that needs new space.
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
-        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
+        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.demand.model().clone() }, first.kind))
     }
 
-    /// The memory tier that none of those who are stuck ahead can use.
-    pub fn tier_left_alone(&self, place: Place) -> Option<Tier> {
-        let stuck = || self.ahead_of(place).filter(|(_, it)| it.kind.is_stuck());
-        let is_left_alone = |tier: &Tier| stuck().all(|(_, it)| !it.placement.tiers().contains(tier));
-        [Tier::Ram, Tier::Accel].into_iter().find(is_left_alone)
+    /// In their order.
+    pub fn stuck_ahead_of(&self, place: Place) -> impl Iterator<Item = &Demand> {
+        self.ahead_of(place).filter(|(_, it)| it.kind.is_stuck()).map(|(_, it)| &*it.demand)
     }
 
     /// For a load that may pass those who are stuck. It still waits for the others, who will be in shortly.
@@ -140,8 +138,7 @@ impl Queue {
     /// For a prefetch to disk, which has a line of its own. Or it would come straight back after it has yielded.
     pub fn check_readers_of(&self, version: Digest) -> Result<(), Delay> {
         let mut readers = self.waiters.iter().filter(|((priority, _), _)| *priority == Priority::Reader);
-        let is_entering =
-            |it: &Waiter| it.kind.ends_by_itself() && it.models.iter().any(|it| it.digest == version);
+        let is_entering = |it: &Waiter| it.kind.ends_by_itself() && it.demand.wants(version);
         if readers.any(|(_, reader)| is_entering(reader)) {
             Err((WaitingFor::OtherLoad, WaitKind::Aside))
         } else {
@@ -158,21 +155,22 @@ impl Queue {
     ) -> Result<(), Delay> {
         let first = self.ahead_of(place).next().map(|(&place, _)| place);
         let Some(first) = first.and_then(|place| self.waiters.get_mut(&place)) else { return Ok(()) };
-        let tiers = first.placement.tiers();
+        let tiers = first.demand.placement.tiers();
         let in_its_way = cached.iter().filter(|(_, space)| tiers.iter().any(|&tier| space[tier] > 0));
         let in_its_way = Vec::from_iter(in_its_way.map(|(it, _)| it.clone()));
         let length = first.drains.as_mut().and_then(|drains| drains.handle_reader(&in_its_way, now));
         let Some(length) = length else { return Ok(()) };
         Err((
-            WaitingFor::Drain { seconds: length.as_secs(), first: first.models[0].clone() },
+            WaitingFor::Drain { seconds: length.as_secs(), first: first.demand.model().clone() },
             WaitKind::Blocked,
         ))
     }
 
     fn ahead_of(&self, place: Place) -> impl Iterator<Item = (&Place, &Waiter)> {
-        let for_disk = self.waiters[&place].placement.is_disk();
-        let is_rival =
-            move |waiter: &Waiter| waiter.placement.is_disk() == for_disk && waiter.kind != WaitKind::Aside;
+        let for_disk = self.waiters[&place].demand.placement.is_disk();
+        let is_rival = move |waiter: &Waiter| {
+            waiter.demand.placement.is_disk() == for_disk && waiter.kind != WaitKind::Aside
+        };
         self.waiters.range(..place).filter(move |(_, waiter)| is_rival(waiter))
     }
 }

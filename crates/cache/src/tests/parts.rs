@@ -128,6 +128,22 @@ async fn the_folders_of_idle_parts_give_way_to_a_new_one_even_while_another_is_h
 }
 
 #[tokio::test]
+async fn the_folders_of_idle_parts_give_way_to_another_version() {
+    for is_pinned in [true, false] {
+        let (node, [read, next]) = (Node::new([0, room(22), 0]), ["read", "next"].map(model));
+        let cache = node.open();
+        read.load(&cache).await;
+        cache.ledger().set_pinned(read.digest(), is_pinned);
+        for file in 0..8 {
+            PartReader::load(&cache, &read, part(&read, file..file + 3, &[])).await;
+        }
+        let request = Request { no_wait: true, ..next.request(Placement::Memory) };
+        next.finish(cache.admit(request, |_| {}).await.unwrap()).await;
+        assert_eq!(cache.held(read.digest()).len(), 44);
+    }
+}
+
+#[tokio::test]
 async fn parts_of_a_version_that_is_too_large_share_their_bytes_and_outlast_a_restart_and_a_reboot() {
     let (node, model) = (Node::new([0, room(5), room(5)]), model("m"));
     let cache = node.open();

@@ -1,8 +1,13 @@
-//! Who may pass a load that is stuck, and can use only one of the memory tiers.
+//! Who may pass a load that is stuck.
 
 use std::time::Duration;
 
-use super::rig::*;
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+use super::{
+    parts::{FILE, part},
+    rig::*,
+};
 use crate::{
     Placement::{Memory, Only},
     Tier::{Accel, Ram},
@@ -76,21 +81,141 @@ async fn a_drain_holds_back_a_reader_that_would_pass_with_a_second_version() {
     assert!(matches!(poll(&cache, &mut both, 40), Some(WaitingFor::Drain { .. })));
 }
 
-#[test]
-fn loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it() {
-    let test = async {
-        let (node, large) = (Node::new([0, 4 * ONE, 0]), |name| Model::sized(name, &[4 * CHUNK; 10]));
-        let (cache, [held, waiting]) = (node.open(), ["held", "waiting"].map(large));
-        let reader = held.load(&cache).await;
-        let (admission, _) = queue(&cache, waiting.request(Memory)).await;
-        let hurried = |model: &Model| cache.admit(Request { no_wait: true, ..model.request(Memory) }, |_| {});
-        let mut servers = Vec::new();
-        for small in ["a", "b", "c"].map(|name| Model::sized(name, &[4 * CHUNK; 2])) {
-            servers.push(small.finish(hurried(&small).await.expect("it is refused")).await);
-        }
-        drop(reader);
+#[tokio::test]
+async fn loads_pass_one_that_waits_for_a_lease_for_as_long_as_they_take_nothing_from_it() {
+    let (node, large) = (Node::new([0, 4 * ONE, 0]), |name| Model::sized(name, &[4 * CHUNK; 10]));
+    let (cache, [held, waiting]) = (node.open(), ["held", "waiting"].map(large));
+    let reader = held.load(&cache).await;
+    let (admission, _) = queue(&cache, waiting.request(Memory)).await;
+    let hurried = |model: &Model| cache.admit(Request { no_wait: true, ..model.request(Memory) }, |_| {});
+    let mut servers = Vec::new();
+    for small in ["a", "b", "c"].map(|name| Model::sized(name, &[4 * CHUNK; 2])) {
+        servers.push(small.finish(hurried(&small).await.expect("it is refused")).await);
+    }
+    drop(reader);
+    waiting.finish(admission.await.unwrap()).await;
+}
+
+fn of_files(name: &str, files: usize) -> Model {
+    Model::sized(name, &vec![FILE; files])
+}
+
+/// So many files, with the bookkeeping of a few versions.
+fn node_for(files: usize) -> Node {
+    Node::new([0, (files * FILE + FILE - 4096) as u64, 0])
+}
+
+fn hurried(model: &Model) -> Request {
+    Request { no_wait: true, ..model.request(Memory) }
+}
+
+#[tokio::test]
+async fn a_load_passes_two_ranks_that_wait_for_two_servers_beside_a_pin() {
+    let (node, [pinned, one, other]) = (node_for(14), ["pinned", "one", "other"].map(|it| of_files(it, 4)));
+    let (cache, waiting) = (node.open(), of_files("waiting", 9));
+    drop(pinned.load(&cache).await);
+    cache.manage().pin(pinned.digest()).unwrap();
+    let servers = [one.load(&cache).await, other.load(&cache).await];
+    let ranks = [queue(&cache, waiting.request(Memory)).await, queue(&cache, waiting.request(Memory)).await];
+    let [small, next] = ["small", "next"].map(|it| of_files(it, 1));
+    let _small = small.finish(cache.admit(hurried(&small), |_| {}).await.unwrap()).await;
+    // The ranks would never get in beside this one too.
+    let refused = cache.admit(hurried(&next), |_| {}).await;
+    assert!(matches!(refused, Err(AdmitError::WouldWait(WaitingFor::Turn { .. }))));
+    drop(servers);
+    for (admission, _) in ranks {
         waiting.finish(admission.await.unwrap()).await;
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    chainload_abilities::known_bug("D201", "it is refused", || runtime.block_on(test));
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_passes_evicts_nothing_of_the_one_that_waits() {
+    let [held, base, idle, adapter] = [("held", 6), ("base", 2), ("idle", 2), ("adapter", 4)];
+    let [held, base, idle, adapter] = [held, base, idle, adapter].map(|(name, files)| of_files(name, files));
+    let node = node_for(10);
+    let cache = node.open();
+    let _server = held.load(&cache).await;
+    drop([base.load(&cache).await, idle.load(&cache).await]);
+    let mut set = Ticket::take(&mut cache.ledger(), vec![base.request(Memory), adapter.request(Memory)]);
+    assert!(matches!(poll(&cache, &mut set, 0), Some(WaitingFor::Space { .. })));
+    let [small, next] = ["small", "next"].map(|it| of_files(it, 2));
+    let _small = small.finish(cache.admit(hurried(&small), |_| {}).await.unwrap()).await;
+    assert!(cache.admit(hurried(&next), |_| {}).await.is_err());
+    assert_eq!(base.tiers(&cache), [Ram]);
+}
+
+#[tokio::test]
+async fn a_prefetch_passes_too() {
+    let (node, [held, waiting]) = (node_for(10), ["held", "waiting"].map(|it| of_files(it, 6)));
+    let (cache, small) = (node.open(), of_files("small", 1));
+    let _server = held.load(&cache).await;
+    let _queued = queue(&cache, waiting.request(Memory)).await;
+    cache.admit(Request { priority: Priority::Prefetch, ..hurried(&small) }, |_| {}).await.unwrap();
+}
+
+/// A version, and the files of it that are asked for. Each has six.
+type Wish = (usize, std::ops::Range<usize>);
+
+/// How many of the queued loads get in once those servers have ended. `None` if the first did not have to wait.
+async fn count_entries(
+    caps: [u64; 3],
+    servers: &[(Wish, bool)],
+    queued: &[Vec<Wish>],
+    later: &[usize],
+) -> Option<usize> {
+    let (node, models) = (Node::new(caps), ["a", "b", "c", "d", "e"].map(|it| of_files(it, 6)));
+    let (cache, request) = (node.open(), |(model, files): &Wish| part(&models[*model], files.clone(), &[]));
+    let (mut readers, mut fills) = (Vec::new(), Vec::new());
+    for (wish, ends) in servers {
+        if let Ok(fill) = cache.admit(Request { no_wait: true, ..request(wish) }, |_| {}).await {
+            fill.restore().await.unwrap();
+            models[wish.0].write(&fill, fill.missing().iter());
+            fill.seal().await.unwrap();
+            readers.push((fill.offer_lease(None).unwrap(), ends));
+        }
+    }
+    let mut tickets = Vec::new();
+    for set in queued {
+        let mut ticket = Ticket::take(&mut cache.ledger(), set.iter().map(request).collect());
+        poll(&cache, &mut ticket, 0).filter(|it| *it != WaitingFor::Eviction)?;
+        tickets.push(ticket);
+    }
+    for (name, &files) in later.iter().enumerate() {
+        fills.extend(cache.admit(hurried(&of_files(&name.to_string(), files)), |_| {}).await);
+    }
+    readers.retain(|(_, ends)| !**ends);
+    tickets.iter().for_each(|it| it.leave(&mut cache.ledger()));
+    for (entered, set) in queued.iter().enumerate() {
+        let set = set.iter().map(|it| Request { no_wait: true, ..request(it) });
+        let Ok(admitted) = cache.admit_together(set.collect(), |_| {}).await else { return Some(entered) };
+        fills.extend(admitted);
+    }
+    Some(queued.len())
+}
+
+fn wish(models: std::ops::Range<usize>) -> impl Strategy<Value = Wish> {
+    (models, prop_oneof![Just(0..6), (0..6usize, 1..4usize).prop_map(|(at, len)| at..6.min(at + len))])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 2, max_shrink_iters: 50, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// It knows nothing of the rule: it plays the same history with and without the later loads.
+    #[test]
+    fn whichever_servers_end_those_who_have_passed_keep_nobody_out(
+        (accel, ram) in prop_oneof![(Just(0usize), 10..20usize), (4..9usize, 4..11usize)],
+        servers in vec((wish(0..3), any::<bool>()), 2..6),
+        queued in vec((wish(2..4), proptest::option::of(wish(4..5))), 1..3),
+        later in vec(1..3usize, 3),
+    ) {
+        let caps = [(accel * FILE) as u64, (ram * FILE) as u64, 0];
+        // In two tiers, whether a second gets in depends on where the first has happened to put its files.
+        let queued = queued.into_iter().take(if accel == 0 { 2 } else { 1 });
+        let queued = Vec::from_iter(queued.map(|(one, with)| [one].into_iter().chain(with).collect()));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        if let Some(alone) = runtime.block_on(count_entries(caps, &servers, &queued, &[])) {
+            let beside = runtime.block_on(count_entries(caps, &servers, &queued, &later));
+            prop_assert!(beside.is_none_or(|it| it >= alone), "{beside:?} of {alone}");
+        }
+    }
 }

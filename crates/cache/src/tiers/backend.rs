@@ -1,8 +1,10 @@
 //! The tiers, as the ledger sees them.
 
-use std::sync::LazyLock;
+use std::{os::unix::fs::MetadataExt, sync::LazyLock};
 
 use crate::{
+    Tier,
+    admission::real_room::FileSystem,
     ledger::{
         backend::{TierBackend, Withheld},
         contents::Contents,
@@ -20,6 +22,19 @@ impl TierBackend for Tiers {
 
     fn withheld(&self) -> Withheld {
         self.still_open.withheld()
+    }
+
+    fn file_systems(&self) -> Vec<FileSystem> {
+        let device = |tier| Some(self.root(tier)?.metadata().ok()?.dev());
+        let beneath = |tier| {
+            // One with no limit has no size.
+            let found = rustix::fs::statvfs(&**self.root(tier)?).ok().filter(|it| it.f_blocks > 0)?;
+            let sharers = Tier::MEMORY.into_iter().filter(|&it| device(it) == device(tier));
+            let [size_bytes, free_bytes] =
+                [found.f_blocks, found.f_bavail].map(|it| it.saturating_mul(found.f_frsize));
+            Some(FileSystem { tiers: sharers.collect(), size_bytes, free_bytes })
+        };
+        Tier::MEMORY.into_iter().filter_map(beneath).collect()
     }
 
     fn granules(&self) -> Space {

@@ -1,0 +1,77 @@
+//! Queues a load that fits its tier, but not what other loads and leases leave of the file system beneath it. No I/O.
+
+use crate::{
+    Obstacle, Priority, Tier,
+    admission::{demand::Demand, refusal::explain},
+    ledger::{
+        Ledger,
+        backend::{StoredReplica, TierBackend},
+        entry::{Entry, Purpose},
+        plan::Hold,
+    },
+    queue::{Delay, MAKING_ROOM, WaitKind},
+    space::Space,
+};
+
+pub struct FileSystem {
+    /// Those that lie on it.
+    pub tiers: Vec<Tier>,
+    pub size_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl FileSystem {
+    pub fn share_of(&self, space: Space) -> u64 {
+        self.tiers.iter().map(|&tier| space[tier]).sum()
+    }
+
+    pub fn has_room(&self, needed: Space, freed: Space) -> bool {
+        self.share_of(needed).saturating_sub(self.share_of(freed)) <= self.free_bytes
+    }
+}
+
+impl<R: StoredReplica> Entry<R> {
+    /// Too much by the chunks in flight, unless its files are measured.
+    pub(crate) fn unwritten(&self, is_measured: bool) -> Space {
+        let measured = is_measured.then(|| self.replica.measure()).flatten();
+        self.charge - measured.unwrap_or_else(|| self.replica.chunks.lock().bytes)
+    }
+}
+
+/// For a load that is about to reserve `growth`. If no wait would help and it can harm no other, it may try.
+pub(super) fn check_real_room<M: TierBackend>(
+    demand: &Demand,
+    ledger: &Ledger<M>,
+    growth: Space,
+) -> Result<(), Delay> {
+    // Before the files are measured, so that what is written meanwhile makes nobody wait.
+    for file_system in ledger.tiers.file_systems().iter().filter(|it| it.share_of(growth) > 0) {
+        let copies = || ledger.entries().filter(|(_, it)| file_system.share_of(it.charge) > 0);
+        let loading = || copies().filter(|(_, it)| it.is_loading());
+        let needed = |is_measured| growth + loading().map(|(_, it)| it.unwritten(is_measured)).sum();
+        if file_system.has_room(needed(false), ledger.imminent()) {
+            continue;
+        }
+        let plan = ledger.plan(demand.placement, demand.asker(ledger));
+        let held = |is_so: fn(Hold) -> bool| -> Space {
+            plan.candidates.iter().filter(|it| is_so(it.hold)).map(|it| it.space).sum()
+        };
+        let idle = copies()
+            .filter(|(version, it)| !demand.wants(version.model.digest) && plan.may_evict(it.replica.id));
+        let idle = ledger.imminent() + idle.map(|(_, it)| it.charge).sum();
+        // Other pages may be on their way back, and are waited for once the load is in.
+        let is_crowded = file_system.share_of(growth + held(|it| it != Hold::Free)) > file_system.size_bytes;
+        let in_use = held(|it| matches!(it, Hold::Kept(Obstacle::Leased | Obstacle::Loading)));
+        let waits_for_leases = is_crowded && !demand.has_lease && file_system.has_room(growth, idle + in_use);
+        if loading().next().is_none() && !waits_for_leases || file_system.has_room(needed(true), idle) {
+            continue;
+        }
+        let prefetch = loading().find(|(_, it)| !it.is_claimed_for(Purpose::Reader));
+        if let Some((version, _)) = prefetch.filter(|_| demand.priority == Priority::Reader) {
+            version.preempt.send_replace(());
+            return Err(MAKING_ROOM);
+        }
+        return Err((explain(demand, ledger, &plan), WaitKind::Aside));
+    }
+    Ok(())
+}
