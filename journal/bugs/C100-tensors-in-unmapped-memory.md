@@ -10,7 +10,8 @@ The copy that stood in for the mapping took that hole, and freeing the reservati
 
 **Fix.** The kernel chooses the new addresses, so a call that fails changes nothing.
 
-**Test.** `test_tensors_keep_their_bytes_where_the_kernel_cannot_map_a_file_twice` imitates both kinds of old kernel. It has not been run on a real 5.10.
+**Test.** `test_tensors_keep_their_bytes_where_the_kernel_cannot_map_a_file_twice` imitates both kinds of old kernel.
+In a guest with Debian's 5.10.223, all 36 tests of `test_parts.py` and `test_safetensors.py` passed, and so did the first case, with PyTorch's four tensors of 49 MB. CI has no such guest.
 
 **Cost.** None.
 

@@ -14,7 +14,20 @@ Status: open
 | option | why not |
 | --- | --- |
 | End readers for any new change time, or any writer's close | `touch` leaves just the same signs. |
-| A read lease (`F_SETLEASE`) on each file, which holds a writer's `open` until its readers have been ended | It would prevent both cases while its holder lives, and is the next thing to try. It takes a descriptor for each leased file, and the agent's own tests for writers and openers are such leases too. |
+| An inotify watch in each reader | It hears a `write` with no agent, but none through a mapping. A user has 128 instances, which its readers would take from its agent. |
 | Sealed `memfd`s | They have no names in a directory. |
+
+**A read lease failed.** A program under a real `run` held `F_SETLEASE` on its model's file, beside an unprivileged agent, and looked at each process that broke it:
+
+| that process | the holder sees | the file's ctime afterwards |
+| --- | --- | --- |
+| `touch` | a break, and nobody waiting | moved |
+| `true >> FILE`, or an `open` that writes nothing | a writer waiting | as before |
+| a change through a mapping, which is undone | just the same | as before |
+| any, if the reader is neither root nor the agent's user | nothing: the lease is refused with EACCES | |
+
+So a lease would end sound servers along with spoilt ones, and cannot protect another user's reader at all.
+
+**No whole fix is possible without the flag.** The third row left the bytes and the times as they were, and so looks like the second, before and after. Only a private copy of the model for each reader would be safe from it.
 
 **Test.** `last_look::so_does_one_that_no_agent_hears` is expected to fail.

@@ -9,4 +9,8 @@ Status: open
 
 **Tried.** [V150](V150-chart-hooks.md) stopped the hook from applying an empty list, which saves declared pins. A local `evict` would not help, since it ends declarations too.
 
+Two promises ask for this between them: an uninstall evicts every version that is neither leased nor pinned, and an eviction ends unpinned declarations on its targets.
+To spare declared versions would break the first. To declare them again in the hook would have the agents load them before they go. To do so at the next install would also undo evictions that were meant.
+A fix needs a kind of eviction that the record does not keep, which is a new command. A chart with `models` is not affected, since each install applies those.
+
 **Test.** `test_what_is_declared_is_staged_again_after_an_uninstall`.
