@@ -102,12 +102,14 @@ impl Commander {
         if let Some(report) = self.if_all_refuse(action, model, targets).await {
             return Ok(report);
         }
-        let number = wanted::edit(&self.registry, |edit| wanted::order(edit, verb, model, targets))
-            .await
-            .map_err(|error| {
-                let cause = format_args!("fleet commands need the registry, but {error}");
-                crate::refusal(&self.me, crate::kind_of(&error), model, cause)
-            })?;
+        let rollouts = Wanted::of(&self.registry.known_wishes()).rollouts;
+        let is_declared = rollouts.iter().any(|it| it.pin && it.model.digest == model.digest);
+        let nodes = if verb == Verb::Unpin && is_declared { self.all_of(targets).await } else { None };
+        let order = |edit: &mut _| wanted::order(edit, verb, model, targets, nodes.as_deref());
+        let number = wanted::edit(&self.registry, order).await.map_err(|error| {
+            let cause = format_args!("fleet commands need the registry, but {error}");
+            crate::refusal(&self.me, crate::kind_of(&error), model, cause)
+        })?;
         // Whoever joins after this listing finds the order in the record.
         let fleet = Fleet::find(&self.me, &self.registry, targets).await;
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
@@ -119,6 +121,11 @@ impl Commander {
             _ = wanted::edit(&self.registry, |edit| wanted::end_evicted(edit, model, targets, number)).await;
         }
         Ok(report(fleet, outcomes, self.orders.obeys_by_itself()))
+    }
+
+    async fn all_of(&self, targets: &Targets) -> Option<Vec<Member>> {
+        let Fleet { members, absent, doubt, .. } = Fleet::find(&self.me, &self.registry, targets).await;
+        doubt.is_none().then(|| [members, absent].concat())
     }
 
     /// Such a command is not recorded, or it would take effect on nodes that join later.

@@ -186,7 +186,7 @@ impl Rollouts {
                 false if found.is_empty() => {
                     Err("it has no rollout; `chainload status` lists those that there are")
                 }
-                false => Ok(wanted::order(edit, Verb::Cancel, model, &Targets::default())),
+                false => Ok(wanted::order(edit, Verb::Cancel, model, &Targets::default(), None)),
             }
         });
         let outcome = cancel.await.map_err(|error| self.registry_refusal(model, &error))?;

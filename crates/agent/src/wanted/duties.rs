@@ -140,7 +140,8 @@ impl Obeyed {
             if (if is_back { since } else { reviewed }).is_some_and(|it| it < forgotten) {
                 done.missed = done.missed.max(forgotten);
             }
-            let rollout = rollouts.iter().find(|it| it.model.digest == digest).map_or(0, |it| it.number);
+            let numbers = rollouts.iter().filter(|it| it.model.digest == digest).map(|it| it.number);
+            let rollout = numbers.max().unwrap_or(0);
             // An eviction that this record lacks may have been a drill's.
             let last = orders.iter().rfind(|it| it.verb == Verb::Evict).map_or(0, |it| it.number);
             let (pin, eviction) = done.replay(orders, held, rollout, me, wanted);

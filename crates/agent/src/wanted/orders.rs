@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_client::{ModelRef, status::Targets};
+use chainload_client::{
+    ModelRef,
+    status::{Member, Targets},
+};
 use chainload_model::Digest;
 use chainload_registry::{Edit, Wishes};
 use serde::{Deserialize, Serialize};
@@ -118,10 +121,17 @@ impl Order {
     }
 }
 
-/// Returns its number.
-pub fn order(edit: &mut Edit, verb: Verb, model: &ModelRef, targets: &Targets) -> u64 {
+/// Returns its number. `nodes` are all that it means, where that is known.
+pub fn order(
+    edit: &mut Edit,
+    verb: Verb,
+    model: &ModelRef,
+    targets: &Targets,
+    nodes: Option<&[Member]>,
+) -> u64 {
     let Wanted { rollouts, orders, .. } = Wanted::of(&edit.wishes);
     let pinned = rollouts.iter().filter(|it| it.pin && it.model.digest == model.digest);
+    let pinned = pinned.filter(|it| nodes.is_none_or(|all| all.iter().any(|node| it.targets.include(node))));
     let declared_on =
         pinned.filter(|_| matches!(verb, Verb::Unpin | Verb::Evict)).map(|it| it.targets.clone());
     let new = Order { declared_on: declared_on.collect(), ..Order::new(verb, model, targets, edit.number) };

@@ -52,7 +52,7 @@ impl Record {
     }
 
     pub fn order(&mut self, verb: Verb, version: u8, which: usize) {
-        self.edit(|it| _ = order(it, verb, &model(version), &targets(which)));
+        self.edit(|it| _ = order(it, verb, &model(version), &targets(which), None));
     }
 
     fn wanted(&self) -> Wanted {
@@ -64,7 +64,7 @@ impl Record {
         for number in 0..count {
             let mut other = model(255);
             other.digest.0[24..].copy_from_slice(&(number as u64).to_le_bytes());
-            self.edit(|it| _ = order(it, Verb::Evict, &other, targets));
+            self.edit(|it| _ = order(it, Verb::Evict, &other, targets, None));
         }
     }
 }
@@ -308,8 +308,8 @@ fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
     let nodes = |names: &[&str]| Targets { nodes: names.iter().map(|&it| it.into()).collect(), ..targets(0) };
     for (unpinned, stands) in [(&["b", "a"][..], false), (&["c", "b", "a"], false), (&["a"], true)] {
         let mut record = Record::default();
-        record.edit(|it| _ = order(it, Verb::Pin, &model(0), &nodes(&["a", "b"])));
-        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &nodes(unpinned)));
+        record.edit(|it| _ = order(it, Verb::Pin, &model(0), &nodes(&["a", "b"]), None));
+        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &nodes(unpinned), None));
         record.evict_others(MOST_SPENT + 2, &targets(0));
         assert_eq!(record.wanted().orders.iter().any(|it| it.model == model(0)), stands, "{unpinned:?}");
     }
@@ -362,10 +362,16 @@ fn repeats_above_a_rollout_or_a_pin_make_room_too() {
         record.edit(|it| _ = start(it, &rollout(0, 0), Duration::MAX, true));
         record.order(Verb::Pin, 0, 0);
         let groups = [0, 1].map(|it| Targets { nodes: vec![it.to_string().repeat(40_000)], ..targets(0) });
-        groups.iter().cycle().take(40).for_each(|to| record.edit(|it| _ = order(it, verb, &model(0), to)));
+        groups
+            .iter()
+            .cycle()
+            .take(40)
+            .for_each(|to| record.edit(|it| _ = order(it, verb, &model(0), to, None)));
         assert_eq!(record.wanted().orders.len(), 3);
         for (to, between) in groups.iter().cycle().zip([Verb::Evict, Verb::Unpin, Verb::Pin].repeat(15)) {
-            [verb, between].into_iter().for_each(|verb| record.edit(|it| _ = order(it, verb, &model(0), to)));
+            [verb, between]
+                .into_iter()
+                .for_each(|verb| record.edit(|it| _ = order(it, verb, &model(0), to, None)));
         }
         assert!(json!(record.wishes).to_string().len() < 950_000);
     }
@@ -461,6 +467,18 @@ fn an_apply_after_a_restore_lets_the_next_move_count_though_the_version_is_the_s
     let mut record = declared(before.clone());
     assert!(apply(&mut record, Sighting { now, before: Some(before), has: None }));
     assert_eq!(look(&mut record, &mut None, (3, 2), false), model(2));
+}
+
+#[test]
+fn a_missed_eviction_is_overtaken_by_a_later_move_of_a_declared_tag() {
+    let first = Resolved { in_store: 1, model: model(1) };
+    let mut record = declared(first.clone());
+    record.edit(|it| _ = start(it, &rollout(2, 0), Duration::MAX, true));
+    let mut node = Machine::with([], &mut record);
+    record.order(Verb::Evict, 2, 0);
+    let seen = Sighting { now: Resolved { in_store: 2, model: model(2) }, before: Some(first), has: None };
+    record.edit(|it| move_tag(it, "m:prod", &seen));
+    assert_eq!(node.review(&record).evictions, []);
 }
 
 #[test]

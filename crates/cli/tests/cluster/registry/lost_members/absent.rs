@@ -369,6 +369,26 @@ fn gc_keeps_what_a_fleet_pin_names_though_no_node_has_that_pin() -> Result<()> {
 }
 
 #[test]
+fn an_unpin_ends_its_pin_though_the_version_is_declared_on_other_nodes() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let (model, file) = (held_by(&cluster, &[0, 1])?, cluster.log_dir.join("models.toml"));
+    printed(&cluster, 0, &["pin", &model.reference, "--domains=rack-1"])?;
+    std::fs::write(
+        &file,
+        format!("[[models]]\nmodel = '{}'\nnodes = ['node-0-0']\npin = true", model.reference),
+    )?;
+    printed(&cluster, 0, &["apply", file.to_str().unwrap()])?;
+    printed(&cluster, 0, &["unpin", &model.reference, "--domains=rack-1"])?;
+    std::fs::write(&file, "models = []")?;
+    printed(&cluster, 0, &["apply", file.to_str().unwrap()])?;
+    let store = format!("--store={}", cluster.store_dir().display());
+    wait_until("it would go", || {
+        let (_, said) = outcome(&cluster, 0, &["gc", &store, "--keep=0", "--grace=0", "--dry-run"]).unwrap();
+        said.lines().any(|it| it.contains(&model.reference[..18]) && it.contains("retire"))
+    })
+}
+
+#[test]
 fn a_pin_for_a_domain_that_is_wholly_absent_is_obeyed_on_its_return() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
