@@ -63,6 +63,9 @@ pub struct Obeyed {
     /// While a disk is away: the latest that had been reviewed when it went, and the copies that the node has without it.
     #[serde(default)]
     without_disk: Option<(u64, BTreeSet<Digest>)>,
+    /// As it was when the node left its last fleet. An agent with no registry is a fleet of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    former: Option<Box<Self>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -88,6 +91,8 @@ struct Done {
     command: Option<(u64, Verb, ModelRef)>,
     /// A local act and an order did not see each other, and nothing has been asked for since.
     is_disputed: bool,
+    /// It has been loaded or pinned in this fleet.
+    is_kept: bool,
 }
 
 impl Node {
@@ -116,12 +121,11 @@ impl Obeyed {
         held: &BTreeMap<Digest, Held>,
         is_all: bool,
     ) -> Duties {
-        // Another fleet's numbers say nothing of this one's rollouts.
-        if self.reviewed.is_some_and(|it| it.0 != fleet) {
-            self.versions.values_mut().for_each(|it| it.evicted_here = 0);
-        }
-        let reviewed = self.reviewed.filter(|it| it.0 == fleet).map(|it| it.1);
         let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
+        if self.reviewed.is_some_and(|it| it.0 != fleet) {
+            self.change_fleet(fleet, latest, wanted, me, held);
+        }
+        let reviewed = self.reviewed.map(|it| it.1);
         self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));
         let away = self.without_disk.take().filter(|_| reviewed.is_some());
         let since = away.as_ref().map(|it| it.0).or(reviewed);
@@ -171,6 +175,38 @@ impl Obeyed {
         duties
     }
 
+    /// One fleet's numbers say nothing of another's. What the node has come to keep in the one did not see the other's orders.
+    fn change_fleet(
+        &mut self,
+        fleet: u64,
+        latest: u64,
+        wanted: &Wanted,
+        me: &Node,
+        held: &BTreeMap<Digest, Held>,
+    ) {
+        let mut left = std::mem::take(self);
+        let earlier = left.former.take().filter(|it| it.reviewed.is_some_and(|it| it.0 == fleet));
+        let is_new = earlier.is_none();
+        *self = earlier.map_or_else(Self::default, |it| *it);
+        for (&digest, held) in held {
+            let (done, there) = (self.versions.entry(digest).or_default(), left.versions.get_mut(&digest));
+            let has = |verb, mark| has_later(wanted, me, verb, digest, mark);
+            if is_new || there.as_ref().is_some_and(|it| it.is_kept) {
+                done.is_disputed =
+                    has(Verb::Evict, done.copy) || held.is_pinned && has(Verb::Unpin, done.pin);
+                done.copy = done.copy.max(latest);
+                if held.is_pinned {
+                    (done.pin, done.is_pinned_by_order) = (done.pin.max(latest), false);
+                }
+            }
+            done.is_kept = false;
+            if let Some(there) = there {
+                (done.unsettled, done.command) = (there.unsettled.take(), there.command.take());
+            }
+        }
+        self.former = Some(left.into());
+    }
+
     /// 0.4.0 did not note how far it had reviewed, so the record that it had heard stands for that.
     pub fn begin_at(&mut self, heard: Option<(u64, u64)>) {
         self.reviewed = self.reviewed.or(heard);
@@ -206,7 +242,7 @@ impl Obeyed {
         if is_obeyed && duty.action != Action::Evict {
             (done.is_pinned_by_order, done.command) = (duty.action == Action::Pin && !duty.is_local, None);
         }
-        done.is_disputed = false;
+        (done.is_disputed, done.is_kept) = (false, done.is_kept || is_obeyed && duty.action == Action::Pin);
         true
     }
 
@@ -222,6 +258,7 @@ impl Obeyed {
         let done = self.versions.entry(digest).or_default();
         (done.copy, done.unsettled, done.is_disputed) =
             (done.copy.max(heard), done.unsettled.max(ticket), false);
+        done.is_kept = true;
         if let Some((verb, model)) = command {
             (done.pin, done.is_pinned_by_order) = (done.pin.max(heard), false);
             done.command = ticket.map(|it| (it, verb, model.clone()));
@@ -234,7 +271,7 @@ impl Obeyed {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty()
+        self.versions.is_empty() && self.former.is_none()
     }
 
     pub fn last_ticket(&self) -> Option<u64> {

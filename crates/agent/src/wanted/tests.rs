@@ -78,6 +78,7 @@ pub(super) struct Machine {
     /// On a disk that is not mounted.
     away: BTreeSet<u8>,
     staged: HashSet<String>,
+    fleet: u64,
     heard: u64,
     ticket: u64,
 }
@@ -90,8 +91,8 @@ impl Machine {
             id: name.into(),
             trusts_the_record: true,
         };
-        let (obeyed, cached, pinned, leased, away, staged, heard, ticket) = Default::default();
-        Self { me, obeyed, cached, pinned, leased, away, staged, heard, ticket }
+        let (obeyed, cached, pinned, leased, away, staged, fleet, heard, ticket) = Default::default();
+        Self { me, obeyed, cached, pinned, leased, away, staged, fleet, heard, ticket }
     }
 
     /// It has loaded these while it heard the record.
@@ -117,6 +118,12 @@ impl Machine {
         );
     }
 
+    fn join(&mut self, fleet: u64, record: &mut Record) {
+        self.fleet = fleet;
+        self.restart();
+        self.catch_up(record, None);
+    }
+
     pub fn restart(&mut self) {
         self.obeyed = serde_json::from_str(&json!(self.obeyed).to_string()).unwrap();
     }
@@ -130,7 +137,7 @@ impl Machine {
             |it: &u8| (model(*it).digest, Held { model: model(*it), is_pinned: self.pinned.contains(it) });
         let held = self.cached.union(&self.pinned).map(held).collect();
         self.obeyed.review(
-            0,
+            self.fleet,
             record.parsed.get_or_init(|| record.wanted()),
             &self.me,
             &held,
@@ -248,6 +255,42 @@ fn an_unpin_that_a_node_has_yet_to_carry_out_stays_due_once_the_record_has_dropp
         node.catch_up(&mut record, None);
         assert_eq!((node.cached, node.pinned), ([0].into(), [].into()));
     }
+}
+
+#[test]
+fn a_node_that_joins_another_fleet_keeps_its_own_and_takes_that_ones_pins_whichever_numbers_are_higher() {
+    for dates in [[0, 1000], [1000, 0]] {
+        let ([own, theirs], [mut old, mut new]) =
+            ([0, 1], dates.map(|date| Record { date, ..Record::default() }));
+        [Verb::Unpin, Verb::Evict].into_iter().for_each(|it| new.order(it, own, 0));
+        new.order(Verb::Pin, theirs, 0);
+        let mut node = Machine::with([own, theirs], &mut old);
+        old.order(Verb::Unpin, theirs, 0);
+        node.act(Some(Verb::Pin), own);
+        node.catch_up(&mut old, None);
+        node.join(1, &mut new);
+        assert_eq!((&node.pinned, node.obeyed.disputed().count()), (&[own, theirs].into(), 1));
+        [Verb::Unpin, Verb::Evict].into_iter().for_each(|it| new.order(it, own, 0));
+        node.catch_up(&mut new, None);
+        assert_eq!(node.cached, [theirs].into());
+    }
+}
+
+#[test]
+fn a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_it_missed() {
+    let ([pinned, loaded, idle, evicted], mut record) =
+        ([0, 1, 2, 3], Record { date: 1000, ..Record::default() });
+    [Verb::Unpin, Verb::Evict].into_iter().for_each(|it| record.order(it, pinned, 0));
+    record.order(Verb::Evict, idle, 0);
+    let (mut node, mut alone) = (Machine::with([loaded, idle, evicted], &mut record), Record::default());
+    node.join(1, &mut alone);
+    [loaded, evicted].into_iter().for_each(|it| record.order(Verb::Evict, it, 0));
+    [(None, pinned), (Some(Verb::Pin), pinned), (None, loaded)]
+        .into_iter()
+        .for_each(|it| node.act(it.0, it.1));
+    node.catch_up(&mut alone, None);
+    node.join(0, &mut record);
+    assert_eq!((node.cached, node.pinned), ([pinned, loaded, idle].into(), [pinned].into()));
 }
 
 #[test]

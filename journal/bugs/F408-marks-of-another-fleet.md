@@ -1,0 +1,16 @@
+# F408. A node that changes its fleet compares one fleet's numbers with another's
+Status: fixed
+
+**Found by** a separate test by a model, with no fault. 0.4.0 has it too, but for a former member.
+
+**How it showed.** A version was pinned on an agent with no registry. When that joined a fleet, an older `unpin` and `evict` took the pin and the copy.
+A node that moved from staging to production never obeyed a standing pin there, since staging had unpinned that version at a later date.
+
+**Cause.** The marks of what a node has obeyed are numbers of one record, and went with it to the next.
+
+**Fix.** A node that joins another fleet begins new marks. Its copies and pins did not see that fleet's orders, so keeping wins, and `status` shows it.
+It keeps the marks of the last fleet. If it goes back there, only what it has loaded or pinned meanwhile wins, and it obeys the rest.
+
+**Tests.** `a_node_that_joins_another_fleet_keeps_its_own_and_takes_that_ones_pins_whichever_numbers_are_higher`, and `a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_it_missed`.
+
+**Cost.** A node that comes from elsewhere keeps a copy that its new fleet has evicted, until the command is repeated.
