@@ -47,6 +47,10 @@ pub fn stamps_path(version: Digest) -> String {
     format!("{}.stamps", attributes_path(version))
 }
 
+pub fn receipt_path(version: Digest, folder: &str) -> String {
+    format!("{}.upload-{}", attributes_path(version), &Digest::of(folder.as_bytes()).to_string()[..32])
+}
+
 /// The manifest of the version whose folders or files the entry at `path` names.
 pub fn manifest_behind(path: &str) -> Option<String> {
     let digest = match path.strip_prefix(OWN_FOLDER)?.strip_prefix('/')?.split_once('/')? {

@@ -12,6 +12,7 @@
 //! .chainload/tags/NAME@TAG@moves@...     a tag's numbered moves
 //! .chainload/tags/NAME@TAG               the tag as releases before 0.4.0 kept it
 //! .chainload/attributes/DIGEST           the times of the version's files
+//! .chainload/attributes/DIGEST.upload-*  a receipt: we have copied those files to one folder
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
 //! .chainload/commits/DIGEST@HASH         the commit at the hub from which a copy was made
 //! .chainload/claims/HASH@N               who is copying a URL for `publish --once`
@@ -41,6 +42,7 @@ mod moves;
 mod origins;
 mod pack;
 mod publish;
+mod receipt;
 mod record;
 mod retirement;
 mod retry;

@@ -21,9 +21,6 @@ pub struct Location {
     /// Where in the store the folder's links led when it was published.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub targets: BTreeMap<String, String>,
-    /// It has an upload's name, but its publisher found the files there, and they may be anybody's.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub in_place: bool,
 }
 
 impl Location {
@@ -36,11 +33,9 @@ impl Location {
         }
     }
 
-    /// Whether Chainload wrote its files.
-    pub(crate) fn is_upload(&self) -> bool {
-        !self.in_place
-            && is_upload(&self.folder)
-            && !self.folder.rsplit_once('/').is_some_and(|it| is_upload(it.0))
+    /// By its name. Only a [receipt](crate::receipt) proves it.
+    pub(crate) fn may_be_upload(&self) -> bool {
+        is_upload(&self.folder) && !self.folder.rsplit_once('/').is_some_and(|it| is_upload(it.0))
     }
 
     /// The path and the bytes of its note. The one follows from the other.

@@ -40,6 +40,9 @@ pub struct VersionRecord {
     /// The codings in which the store also kept the version, when this was written.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub packs: BTreeSet<String>,
+    /// It was last published in a directory, by a build that notes `--manifests-guarded`, and without that flag.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unguarded: bool,
 }
 
 impl VersionRecord {
@@ -63,7 +66,7 @@ impl VersionRecord {
     }
 
     pub fn has_upload(&self) -> bool {
-        self.places().any(Location::is_upload)
+        self.places().any(Location::may_be_upload)
     }
 
     pub(crate) fn first_published(&self) -> u64 {

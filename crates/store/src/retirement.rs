@@ -9,7 +9,7 @@ use crate::{
     Store, StoreError, VersionRecord,
     confirmation::Confirmation,
     gc::{Clock, Mark},
-    layout::{is_upload, record_path},
+    layout::record_path,
     locate::is_loss,
     retry::retrying,
     sweep::Lookout,
@@ -130,9 +130,10 @@ impl Store {
         }
         let gone = || StoreError::UnknownVersion(model.clone());
         // Its paths have been listed for deletion. An upload is there only if it is shared, or has come from a backup.
-        let is_ours = record.places().all(|it| is_upload(&it.folder));
-        if !is_ours && !retrying(|| self.has_mark(Mark::Closed, model, &record)).await? {
-            return Err(gone());
+        if !retrying(|| self.has_mark(Mark::Closed, model, &record)).await? {
+            for place in record.places() {
+                self.has_receipt(model.digest, &place.folder).await?.then_some(()).ok_or_else(gone)?;
+            }
         }
         let manifest = retrying(|| self.manifest(model)).await?;
         let files =

@@ -92,8 +92,7 @@ def test_publishing_again_closes_a_version_that_has_two_names(store: Path) -> No
     folder.chmod(0o700)
     publish(store, folder)
     publish(store, folder, name="other")
-    with known_bug("B210", "it stays open"):
-        assert "manifests/" not in seen_by(FIRST, store), "it stays open"
+    assert "manifests/" not in seen_by(FIRST, store)
 
 
 def test_a_bucket_needs_the_operators_word_once_for_files_that_need_a_login(cluster: Cluster) -> None:
@@ -190,6 +189,27 @@ def test_what_the_operator_has_opened_stays_open(store: Path, by_an_earlier_rele
 
 def test_uploading_again_closes_a_copy_that_is_more_open_than_its_source(store: Path) -> None:
     publish(store, source := save(store.parent / "run"), "--upload")
+    source.chmod(0o700)
+    publish(store, source, "--upload")
+    assert not seen_by(FIRST, store)
+    assert len(list(store.glob("chainload-uploads/m/*"))) == 1
+
+
+@pytest.mark.parametrize("reason", ["it was vouched for", "it was opened by hand", "its source is open"])
+def test_uploading_again_leaves_open_what_is_meant_to_be(store: Path, reason: str) -> None:
+    (source := save(store.parent / "home/run")).parent.chmod(0o700)
+    first = save(store.parent / "public") if "source" in reason else source
+    publish(store, first, "--upload", *["--uploads-guarded"] * ("vouched" in reason))
+    if "hand" in reason:
+        subprocess.run(["chmod", "-R", "a+rX", store], check=True)
+    for _ in range(2):
+        publish(store, source, "--upload")
+    assert "secret-name/w" in seen_by(FIRST, store) and "manifests/" in seen_by(FIRST, store)
+
+
+def test_uploading_again_closes_a_copy_that_an_earlier_release_made(store: Path) -> None:
+    publish(store, source := save(store.parent / "run"), "--upload")
+    next(store.rglob("*.upload-*")).unlink()
     source.chmod(0o700)
     publish(store, source, "--upload")
     with known_bug("B117", "it stays open"):

@@ -2,13 +2,17 @@
 
 use std::{
     collections::BTreeSet,
+    fmt,
     fs::{self, File, Permissions},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
-use rustix::io::Errno;
+use rustix::{
+    fs::{Mode, OFlags},
+    io::Errno,
+};
 
 use super::acl::{ACL, Acl, NFS4_ACL, attribute, left_out};
 
@@ -23,7 +27,7 @@ const SETS_GROUP: u32 = 0o2000;
 const DEFAULT_ACL: &str = "system.posix_acl_default";
 
 /// Who can get at a file, given the folders that lead to it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Access {
     mode: u32,
     group: u32,
@@ -113,6 +117,23 @@ impl Access {
         })
     }
 
+    /// Takes from a file or a folder the rights of all who lack this access. Tells whether they had any.
+    pub fn impose(self, path: &Path) -> io::Result<bool> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+        let old = file.metadata()?;
+        // With an ACL, the group's bits speak of those whom the list names.
+        let is_same_group =
+            old.gid() == self.group && rustix::fs::fgetxattr(&file, ACL, &mut [0u8; 0]).is_err();
+        let may_all_enter = self.mode & 0o001 != 0;
+        let lost = old.mode() & 0o077 & !(self.mode & if is_same_group || may_all_enter { 0o077 } else { 0 });
+        if lost == 0 {
+            return Ok(false);
+        }
+        file.set_permissions(Permissions::from_mode(old.mode() & !lost))?;
+        super::replace::sync(Ok(&file)).map(|()| true)
+    }
+
     /// Due before anything is put in it, since it shows their names and sizes.
     pub fn create_folder(self, path: &Path) -> io::Result<()> {
         fs::DirBuilder::new().recursive(true).mode(self.mode_at(path)? | 0o700).create(path)
@@ -147,6 +168,13 @@ impl Access {
             _ = file.set_permissions(Permissions::from_mode(OWNER | GROUP_READS));
         }
         Ok(file)
+    }
+}
+
+/// Receipts keep a hash of this.
+impl fmt::Display for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:o} {}", self.mode & (ALL_READ | 0o011), self.group)
     }
 }
 

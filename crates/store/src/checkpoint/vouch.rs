@@ -1,5 +1,7 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
+use std::collections::BTreeSet;
+
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
@@ -120,8 +122,8 @@ impl Store {
         let looks = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
             Ok((file, self.find_file(record, manifest, at, stamps, turn).await?))
         });
-        let at_once = FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize);
-        let (mut looks, mut found, mut denial) = (looks.buffer_unordered(at_once), Vec::new(), None);
+        let (mut looks, mut found, mut denial) =
+            (looks.buffer_unordered(files_at_once(manifest)), Vec::new(), None);
         while let Some(look) = looks.next().await {
             match look {
                 // Its advice is to skip the check, so it must not hide a loss.
@@ -136,6 +138,36 @@ impl Store {
     pub(crate) async fn has_unchanged(&self, model: &ModelRef, record: &VersionRecord, at: usize) -> bool {
         let Ok(manifest) = retrying(|| self.manifest(model)).await else { return false };
         self.find_file(record, &manifest, at, &self.stamps(model.digest).await, &Mutex::new(())).await.is_ok()
+    }
+
+    /// Those of the files, by their `numbers`, that are in that place with other bytes. Only one that has lost its stamp is read.
+    pub(crate) async fn changed_among(
+        &self,
+        model: &ModelRef,
+        place: &Location,
+        numbers: &[usize],
+    ) -> Result<BTreeSet<usize>, StoreError> {
+        let (manifest, stamps) =
+            (&retrying(|| self.manifest(model)).await?, &self.stamps(model.digest).await);
+        let (record, turn) =
+            (&VersionRecord { location: place.clone(), ..Default::default() }, &Mutex::new(()));
+        let there = &self.files_at(&format!("{}/", place.folder)).await?;
+        let looks = stream::iter(numbers).map(|&at| async move {
+            let FileEntry { path, size } = &manifest.files()[at];
+            let path = place.path_of(path);
+            let is_changed = match there.get(&path) {
+                None => false,
+                Some(found) if found.size != *size => true,
+                _ if self.stamp_of(&path).await.is_some_and(|it| stamps.contains(&it)) => false,
+                _ => match self.find_file(record, manifest, at, stamps, turn).await {
+                    // Another run may have deleted it meanwhile.
+                    Err(StoreError::Incomplete(_)) => !self.files_at(&path).await?.is_empty(),
+                    found => found.map(|_| false)?,
+                },
+            };
+            Ok(is_changed.then_some(at))
+        });
+        looks.buffer_unordered(files_at_once(manifest)).try_filter_map(async |it| Ok(it)).try_collect().await
     }
 
     /// The first place that has file number `at`. Its last chunk is always read, and all of it unless it has its stamp.
@@ -194,6 +226,10 @@ impl Store {
         // A place that we could not read may have it.
         Err(doubt.or(loss).expect("a record names a place"))
     }
+}
+
+fn files_at_once(manifest: &Manifest) -> usize {
+    FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize)
 }
 
 /// A bucket may deny what it lacks, so a denied file may as well be gone.

@@ -144,7 +144,7 @@ impl Store {
         let deletions = stream::iter(&announced).map(|it| delete(it, it));
         let sizes: Vec<_> = deletions.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
         *bytes += sizes.iter().sum::<u64>();
-        for place in freed.places().filter(|it| it.is_upload() && leftovers.hold.is_none()) {
+        for place in freed.places().filter(|it| it.may_be_upload() && leftovers.hold.is_none()) {
             self.delete_empty_tree(&format!("{}/", place.folder));
         }
         // The rest may come into use again, but a version loads without any of it.

@@ -11,7 +11,8 @@ use chainload_model::{Digest, ModelRef};
 
 use super::need::{Content, Need, Needs};
 use crate::{
-    Store, StoreError, VersionRecord, backend::Backend, inventory::Entries, is_source, retry::retrying,
+    Location, Store, StoreError, VersionRecord, backend::Backend, inventory::Entries, is_source,
+    retry::retrying,
 };
 
 /// As for the kernel.
@@ -26,6 +27,8 @@ pub struct Memory {
     files: BTreeMap<Digest, Files>,
     /// Whether a version had its file of that number unchanged. A later save is as one after the run.
     is_sound: BTreeMap<(ModelRef, usize), bool>,
+    /// The same for the files of uploads that are going, by their paths.
+    is_saved_over: BTreeMap<(Digest, String), bool>,
 }
 
 pub struct Kept<'a> {
@@ -114,6 +117,28 @@ impl<'a> Kept<'a> {
             }
         }
         self.needs.of(path.as_ref(), content)
+    }
+
+    /// Of an upload's files, by their numbers and paths, those that have no other bytes than we wrote.
+    pub async fn not_saved_over(
+        &mut self,
+        model: &ModelRef,
+        place: &Location,
+        files: Vec<(usize, String)>,
+    ) -> Result<Vec<String>, StoreError> {
+        let (known, key) = (&mut self.memory.is_saved_over, |path: &String| (model.digest, path.clone()));
+        let unknown = Vec::from_iter(files.iter().filter(|it| !known.contains_key(&key(&it.1))));
+        if !unknown.is_empty() {
+            let numbers = Vec::from_iter(unknown.iter().map(|it| it.0));
+            let changed = Box::pin(self.store.changed_among(model, place, &numbers)).await?;
+            for (at, path) in unknown {
+                if changed.contains(at) {
+                    tracing::warn!("{path} has changed since it was uploaded, so it is not ours to delete");
+                }
+                known.insert(key(path), changed.contains(at));
+            }
+        }
+        Ok(files.into_iter().map(|it| it.1).filter(|it| !known[&key(it)]).collect())
     }
 
     /// `None` if the manifest is lost.

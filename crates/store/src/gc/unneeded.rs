@@ -41,15 +41,17 @@ impl Leftovers {
             if !kept.is_direct(&place.folder) {
                 continue;
             }
-            for (name, content) in files.iter() {
+            let is_ours = place.may_be_upload() && store.has_receipt(model.digest, &place.folder).await?;
+            let mut uploads = Vec::new();
+            for (at, (name, content)) in files.iter().enumerate() {
                 let path = format!("{}/{name}", place.folder).trim_start_matches('/').to_owned();
-                let (is_link, is_ours) = (place.targets.contains_key(name), place.is_upload());
+                let is_link = place.targets.contains_key(name);
                 let way = path.rsplit_once('/').map_or("", |it| it.0);
                 if !kept.is_direct(if is_link && !is_ours { way } else { &path }) {
                     continue;
                 }
                 match kept.need(&path, if is_link { Content::of_size(0) } else { *content }).await {
-                    Need::None if is_ours => found.uploads.push(path),
+                    Need::None if is_ours => uploads.push((at, path)),
                     Need::None => {
                         let size = (!is_link).then_some(content.size());
                         found.in_place.entry(place.folder.clone()).or_default().insert(path, size);
@@ -60,6 +62,12 @@ impl Leftovers {
                     }
                     Need::Borrowed(_) | Need::Shared => {}
                 }
+            }
+            match kept.not_saved_over(model, place, uploads).await {
+                Err(denial @ StoreError::Denied { .. }) => {
+                    return Ok(Self { hold: Some(denial.to_string()), ..Self::default() });
+                }
+                uploads => found.uploads.extend(uploads?),
             }
         }
         Ok(found)

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_model::{Attributes, Digest, FileEntry, MAX_CHUNKS, Manifest};
+use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
@@ -116,7 +116,8 @@ impl Store {
             self.discard(&copy.folder).await;
         }
         let (path, origin) = (copy.folder.clone(), Some((naming.clone(), exact)));
-        Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origin })
+        let (attributes, receipt, private) = Default::default();
+        Ok(Upload { path, manifest: outcome?, attributes, origin, receipt, private })
     }
 }
 

@@ -13,9 +13,10 @@ use chainload_model::{Attributes, Manifest, ModelRef};
 
 use crate::{
     Location, Store, StoreError, VersionRecord,
-    backend::{listed::ListedFile, modes::Access},
-    layout::{UPLOADER, manifest_path, record_path},
+    backend::{Backend, listed::ListedFile, modes::Access},
+    layout::{manifest_path, record_path},
     pack::FLOATS,
+    receipt::Receipt,
     retry::retrying,
     sweep::Lookout,
     turn::Turn,
@@ -27,6 +28,8 @@ pub struct Beside<'a> {
     pub source: Access,
     pub listed: &'a [ListedFile],
     pub attributes: &'a Attributes,
+    /// If we have copied them there.
+    pub receipt: Option<Receipt>,
 }
 
 impl Store {
@@ -36,20 +39,18 @@ impl Store {
         lookout: &Lookout<'_>,
         name: &str,
         manifest: &Manifest,
-        mut location: Location,
-        mut fallbacks: Vec<Location>,
-        Beside { source, listed, attributes }: Beside<'_>,
+        location: Location,
+        fallbacks: Vec<Location>,
+        Beside { source, listed, attributes, receipt }: Beside<'_>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        for place in fallbacks.iter_mut().chain([&mut location]) {
-            place.in_place = place.is_upload() && !self.has_uploaded(&model, &place.folder).await?;
-        }
         let confirmation = self.date_publishing(&model).await?;
         let mut own = VersionRecord {
             location,
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
             published_unix_seconds: confirmation.unix_seconds(),
+            is_unguarded: matches!(&*self.backend, Backend::Directory(_)) && !self.guarded.manifests,
             ..VersionRecord::default()
         };
         own.add(fallbacks);
@@ -62,6 +63,9 @@ impl Store {
             Box::pin(self.write_manifest(&model, manifest, &own.location, source)).await?;
             self.keep_stamps(model.digest, listed).await?;
             self.keep_attributes(model.digest, attributes).await?;
+            if let Some(receipt) = receipt {
+                self.keep_receipt(model.digest, &own.location.folder, receipt).await?;
+            }
             self.write_notes(&model, &own).await?;
             self.confirm(&model, &confirmation).await
         };
@@ -76,25 +80,6 @@ impl Store {
         finish.await.map_err(|it| if may_land.into_inner() { it.after_publishing(&model) } else { it })?;
         self.thin_out(&model, &earlier, &confirmation).await;
         Ok(model)
-    }
-
-    /// Whether this process has made the folder, or it is on record as an upload of these very files, under this name or its own.
-    async fn has_uploaded(&self, model: &ModelRef, folder: &str) -> Result<bool, StoreError> {
-        if folder.ends_with(&format!("-{}", *UPLOADER)) {
-            return Ok(true);
-        }
-        let uploader = folder.rsplit_once('/').and_then(|it| it.0.split_once('/'));
-        let first = uploader.and_then(|it| format!("{}@{}", it.1, model.digest).parse::<ModelRef>().ok());
-        for named in [model].into_iter().chain(&first) {
-            let is_on_record = match retrying(|| self.record(named)).await {
-                Err(error) if error.is_permanent() => false,
-                record => record?.places().any(|it| it.folder == folder && it.is_upload()),
-            };
-            if is_on_record {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     async fn write_notes(&self, model: &ModelRef, own: &VersionRecord) -> Result<(), StoreError> {

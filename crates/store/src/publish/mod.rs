@@ -189,7 +189,8 @@ impl Store {
             }
             (None, Backend::Remote(_)) => Default::default(),
         };
-        let beside = Beside { source: Access::PUBLIC, listed: &listed, attributes: &attributes };
+        let receipt = original.map(|it| it.receipt);
+        let beside = Beside { source: Access::PUBLIC, listed: &listed, attributes: &attributes, receipt };
         job.run(self.enter(&lookout, name, &manifest, location, by_links.collect(), beside)).await
     }
 
@@ -222,7 +223,7 @@ impl Store {
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
         let lookout = job.run(Lookout::post(self)).await?;
-        let beside = Beside { source, listed: &[], attributes: &Default::default() };
+        let beside = Beside { source, listed: &[], attributes: &Default::default(), receipt: None };
         let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
         job.run(self.note_origins(&naming, &listing.folder, &model))
             .await

@@ -15,7 +15,9 @@ use crate::{
         replace::narrow,
     },
     blocking, is_source,
-    layout::{OWN_FOLDER, attributes_path, manifest_path, parse_path, record_path, stamps_path},
+    layout::{
+        OWN_FOLDER, attributes_path, manifest_path, parse_path, receipt_path, record_path, stamps_path,
+    },
     retrying,
 };
 
@@ -29,7 +31,7 @@ pub struct Excess {
 impl Store {
     /// `access` is that of the `place` that is being published. Readers must not be locked out, so this is `None` too if that
     /// place is new to the version, if another cannot be judged, or if the operator has vouched for the manifest. 0.4.0 left
-    /// no trace of that, so the same goes if the version has another name.
+    /// no trace of that, so the same goes if it may have published the version under another name.
     pub(super) async fn find_excess(
         &self,
         model: &ModelRef,
@@ -52,24 +54,24 @@ impl Store {
         };
         names.retain(|it| it.contains(&format!("@{digest}")));
         let largest = manifest.files().iter().max_by_key(|it| it.size).expect("a version has a file");
-        let mut places = Vec::new();
+        let (mut places, mut entries) = (Vec::new(), vec![attributes_path(digest), stamps_path(digest)]);
         for named in names.iter().filter_map(|it| it.parse::<ModelRef>().ok()) {
             let record = match retrying(|| self.record(&named)).await {
                 Err(StoreError::UnknownVersion(_)) => continue,
-                Ok(_) if named != *model => return Ok(None),
+                Ok(other) if named != *model && !other.is_unguarded => return Ok(None),
                 Err(error) if error.is_permanent() => return Ok(None),
                 record => record?,
             };
             for place in record.places() {
                 if !is_source(&place.folder) {
+                    entries.push(receipt_path(digest, &place.folder));
                     places.push(Vec::from_iter(manifest.files().iter().map(|it| place.path_of(&it.path))));
                 } else if self.sources.is_public(&place.path_of(&largest.path)).await.unwrap_or(true) {
                     return Ok(None);
                 }
             }
         }
-        let entries = names.iter().map(|it| format!("{OWN_FOLDER}/versions/{it}"));
-        let entries = entries.chain([attributes_path(digest), stamps_path(digest)]).collect();
+        entries.extend(names.iter().map(|it| format!("{OWN_FOLDER}/versions/{it}")));
         Ok(blocking(move || {
             let access_to = |file: &String| match Access::below(&root, file) {
                 Err(error) if error.kind() == ErrorKind::NotFound => Some(Access::PRIVATE),

@@ -2,12 +2,14 @@
 
 use std::path::Path;
 
-use chainload_model::{FileEntry, Manifest, ModelRef};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 
 use super::upload::Upload;
 use crate::{
-    Location, Store,
+    Location, Store, StoreError,
     backend::{Backend, modes::have_same_readers},
+    blocking,
+    receipt::Receipt,
     retrying,
 };
 
@@ -16,36 +18,66 @@ impl Store {
     /// one costs only room.
     pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<String> {
         let own = Location { folder: upload.path.clone(), ..Location::default() };
-        let bare = &upload.manifest;
+        let (bare, mut twins) = (&upload.manifest, Vec::new());
         let hashes = (0..bare.chunk_count()).map(|id| bare.chunk(id).hash).collect();
         let bare = Manifest::new(bare.chunk_bytes(), bare.files().to_vec(), hashes)
             .expect("it is a manifest's parts");
-        let Ok(manifest) = self.add_headers(bare, &own).await else { return Vec::new() };
+        let Ok(manifest) = self.add_headers(bare, &own).await else { return twins };
         let model = ModelRef { name: name.into(), digest: manifest.digest() };
-        let Ok(record) = retrying(|| self.record(&model)).await else { return Vec::new() };
-        let has_same_readers = |place: &Location| {
-            let Backend::Directory(directory) = &*self.backend else { return true };
-            // A link leads to files that are somebody's to delete.
-            let has_link = |file: &FileEntry| {
-                let path = place.path_of(&file.path);
-                let mut steps = Path::new(&path).ancestors().take_while(|it| it.starts_with(&place.folder));
-                steps.any(|it| directory.root().join(it).is_symlink())
-            };
-            if manifest.files().iter().any(has_link) {
-                return false;
+        let Ok(record) = retrying(|| self.record(&model)).await else { return twins };
+        let uploads = record.places().filter(|it| it.may_be_upload() && it.targets.is_empty() && **it != own);
+        for place in uploads {
+            let (receipt, folder) = (self.receipt(model.digest, &place.folder).await, &place.folder);
+            if let Backend::Directory(directory) = &*self.backend {
+                let root = directory.root();
+                // A link leads to files that are somebody's to delete.
+                let has_link = |file: &FileEntry| {
+                    let path = place.path_of(&file.path);
+                    let mut steps = Path::new(&path).ancestors().take_while(|it| it.starts_with(folder));
+                    steps.any(|it| root.join(it).is_symlink())
+                };
+                if manifest.files().iter().any(has_link) {
+                    continue;
+                }
+                if let Err(error) = self.close_like_source(root, model.digest, folder, receipt, upload).await
+                {
+                    tracing::warn!("{folder} cannot be made as private as its source: {error}");
+                }
+                let mut pairs =
+                    manifest.files().iter().map(|file| [place, &own].map(|it| it.path_of(&file.path)));
+                if !pairs.all(|it| have_same_readers(root, it)) {
+                    tracing::warn!("an earlier upload of these files has other readers, and stays: {folder}");
+                    continue;
+                }
             }
-            let mut pairs =
-                manifest.files().iter().map(|file| [place, &own].map(|it| it.path_of(&file.path)));
-            let is_same = pairs.all(|it| have_same_readers(directory.root(), it));
-            if !is_same {
-                tracing::warn!(
-                    "an earlier upload of these files has other readers, and stays: {}",
-                    place.folder
-                );
-            }
-            is_same
-        };
-        let uploads = record.places().filter(|it| it.is_upload() && it.targets.is_empty() && **it != own);
-        uploads.filter(|it| has_same_readers(it)).map(|it| it.folder.clone()).collect()
+            twins.extend(receipt.map(|_| folder.clone()));
+        }
+        twins
+    }
+
+    /// Only a copy of this very source follows it, and only once that has changed. So a copy that was vouched for, or was
+    /// opened by hand, or has a public source elsewhere, keeps its readers.
+    async fn close_like_source(
+        &self,
+        root: &Path,
+        version: Digest,
+        folder: &str,
+        receipt: Option<Receipt>,
+        upload: &Upload,
+    ) -> Result<(), StoreError> {
+        let sources = receipt.and_then(|it| it.source).zip(upload.receipt.source);
+        if !sources.is_some_and(|(then, now)| then.path == now.path && then.readers != now.readers) {
+            return Ok(());
+        }
+        let (top, private) = (root.join(folder), upload.private.clone());
+        let close =
+            move || private.iter().try_fold(false, |any, it| Ok(it.1.impose(&top.join(&it.0))? || any));
+        if blocking(close).await.map_err(|it| StoreError::from_io(folder, it))? {
+            tracing::warn!(
+                "{folder} was more open than its source, and is now as private; if agents need it as it was, upload \
+                 again with --uploads-guarded"
+            );
+        }
+        self.keep_receipt(version, folder, upload.receipt).await
     }
 }

@@ -30,6 +30,7 @@ use crate::{
     gc::Mark,
     layout::{UPLOADER, UPLOADS, is_upload, parse_path},
     origins::Naming,
+    receipt::{Receipt, Source},
     retry::retrying,
     sweep::doomed_upload,
 };
@@ -47,6 +48,9 @@ pub struct Upload {
     pub(super) attributes: Attributes,
     /// The URL that it came from, if any, and that of its commit or digest.
     pub(super) origin: Option<(Naming, String)>,
+    pub(super) receipt: Receipt,
+    /// The files and folders of a local source that not everyone may read.
+    pub(super) private: Vec<(String, Access)>,
 }
 
 impl Store {
@@ -87,13 +91,28 @@ impl Store {
                 );
             }
         }
+        let folders = files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1));
+        let folders = BTreeSet::from_iter(folders.map(|it| it.to_string_lossy().into_owned()));
+        let folders = folders
+            .into_iter()
+            .map(|it| access(&it).map(|access| (it, access)))
+            .collect::<Result<Vec<_>, _>>()?;
+        let all = folders.iter().cloned().chain(files.iter().map(|it| it.path.clone()).zip(accesses.clone()));
+        let private = Vec::from_iter(all.filter(|it| !it.1.is_public()));
+        let receipt = Receipt {
+            source: (root.is_some() && !self.guarded.uploads).then(|| Source {
+                path: Digest::of(folder.as_os_str().as_encoded_bytes()),
+                readers: Digest::of(&Vec::from_iter(
+                    private.iter().flat_map(|(path, access)| format!("{path} {access}\n").into_bytes()),
+                )),
+            }),
+        };
         let (job, attributes) = (job_for(&entries), attributes::of(folder, &entries));
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
-            let folders = files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1));
-            for (root, inner) in root.into_iter().cycle().zip(BTreeSet::from_iter(folders)) {
-                let access = self.access_to_upload(access(&inner.to_string_lossy())?);
+            for (root, (inner, access)) in root.into_iter().cycle().zip(folders) {
+                let access = self.access_to_upload(access);
                 let place = root.join(copy).join(inner);
                 blocking(move || access.create_folder(&place))
                     .await
@@ -116,7 +135,7 @@ impl Store {
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
             self.discard(copy).await;
         }
-        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origin: None })
+        Ok(Upload { path: copy.to_owned(), manifest: outcome?, attributes, origin: None, receipt, private })
     }
 
     /// For a copy that we have just made, and not published. A publisher need not be allowed to delete.

@@ -125,7 +125,8 @@ async fn play(
     for step in 0..STEPS {
         let files = [("config", vec![0; 10]), ("weights", [vec![step; 2], vec![0; 998]].concat())];
         [false, true].into_iter().for_each(|is_copy| write(&root.join(folder(step, is_copy)), &files));
-        models.push(as_if_uploaded(root, publish(&open(root), &folder(step, false), "m").await));
+        let upload = &folder(step, false);
+        models.push(as_if_uploaded(root, upload, publish(&open(root), upload, "m").await));
     }
     let (used, owed, runs, ended_runs) = Default::default();
     let world = World { root, models, used, owed, runs, ended_runs };

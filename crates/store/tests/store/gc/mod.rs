@@ -38,20 +38,15 @@ fn files_of(step: u8) -> Files {
 
 async fn publish_step(store: &Store, root: &Path, folder: &str, name: &str, step: u8) -> ModelRef {
     write(&root.join(folder), &files_of(step));
-    as_if_uploaded(root, publish(store, folder, name).await)
+    as_if_uploaded(root, folder, publish(store, folder, name).await)
 }
 
-/// Only its record and its note say that it was published in place.
-fn as_if_uploaded(root: &Path, model: ModelRef) -> ModelRef {
-    let record = root.join(format!(".chainload/versions/{model}"));
-    for file in record.parent().unwrap().read_dir().unwrap().flatten().map(|it| it.path()) {
-        let (text, flag) = (fs::read_to_string(&file).unwrap_or_default(), r#","in_place":true"#);
-        if file.to_string_lossy().contains(&model.digest.to_string()) && text.contains(flag) {
-            let text = text.replace(flag, "");
-            let note = format!("{}.{}", record.display(), &Digest::of(text.as_bytes()).to_string()[..16]);
-            fs::remove_file(&file).unwrap();
-            fs::write(if file == record { file } else { note.into() }, text).unwrap();
-        }
+/// Only its receipt tells an upload from a folder that was published in place.
+fn as_if_uploaded(root: &Path, folder: &str, model: ModelRef) -> ModelRef {
+    let hash = &Digest::of(folder.as_bytes()).to_string()[..32];
+    if folder.starts_with("chainload-uploads/") {
+        let receipt = format!(".chainload/attributes/{}.upload-{hash}", model.digest);
+        fs::write(root.join(receipt), "{}").unwrap();
     }
     model
 }
@@ -92,11 +87,11 @@ async fn fates(store: &Store, policy: &Policy) -> BTreeMap<ModelRef, Fate> {
     verdicts.into_iter().map(|it| (it.version.model, it.fate)).collect()
 }
 
-/// Of all but tags and sweeps, and what a freed version leaves: its record, manifest, attributes and last mark.
+/// Of all but tags and sweeps, and what a freed version leaves: its record, manifest, attributes, receipts and last mark.
 fn bytes_in(root: &Path) -> u64 {
     let is_counted = |it: &walkdir::DirEntry| {
         let name = it.file_name().to_string_lossy();
-        let is_left = name.parse::<ModelRef>().is_ok() || name.contains(".freed-");
+        let is_left = name.parse::<ModelRef>().is_ok() || name.contains(".freed-") || name.contains(".upload-");
         let is_left = is_left || (name.parse::<Digest>().is_ok() && it.file_type().is_file());
         !is_left && !["tags", "sweeps"].contains(&&*name)
     };

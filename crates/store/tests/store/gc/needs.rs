@@ -1,6 +1,6 @@
 //! Links, last copies and stopped runs: nothing that a listed version needs is deleted or called unneeded.
 
-use chainload_store::{Claimed, Verdict};
+use chainload_store::{Claimed, Guarded, Verdict};
 
 use super::{faults::block_on, *};
 
@@ -245,41 +245,58 @@ async fn a_freed_upload_can_be_restored_once_a_backup_has_brought_its_files_back
 
 #[tokio::test]
 async fn what_people_have_saved_among_the_uploads_is_never_deleted() {
-    for is_earlier_release in [false, true] {
-        let root = tempfile::tempdir().unwrap();
-        let (root, store) = (root.path(), &open(root.path()));
-        publish_step(store, root, UPLOAD, "m", 1).await;
-        let mut folders = vec![format!("{UPLOAD}/lora"), "chainload-uploads/m/2025-06".into()];
-        folders.extend((!is_earlier_release).then(|| UPLOAD.into()));
-        for (step, folder) in (2..).zip(&folders) {
-            write(&root.join(folder), &[("own", vec![step])]);
-            let model = publish(store, folder, "m").await;
-            if is_earlier_release {
-                as_if_uploaded(root, model);
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    let top = store.locate(&upload(store, "m", &files_of(1)).await).await.unwrap().folder;
+    let folders = [format!("{top}/lora"), "chainload-uploads/m/2025-06".into(), UPLOAD.into(), top.clone()];
+    for (step, folder) in (2..).zip(&folders) {
+        write(&root.join(folder), &[("own", vec![step])]);
+        publish(store, folder, "m").await;
+    }
+    // The records are just what 0.4.0 would have written.
+    let records = root.join(".chainload/versions").read_dir().unwrap();
+    assert!(records.flatten().all(|it| !fs::read_to_string(it.path()).unwrap().contains("in_place")));
+    for _ in 0..2 {
+        fates(store, &ruthless()).await;
+    }
+    assert!(listed(store).await.is_empty() && folders.iter().all(|it| root.join(it).join("own").exists()));
+    assert!(!root.join(top).join("sub/weights").exists());
+}
+
+#[tokio::test]
+async fn nor_is_what_they_have_saved_over_an_uploads_file() {
+    for edited in [vec![1; 2501], [vec![2], vec![1; 2499]].concat(), vec![]] {
+        let bucket = gateway::Bucket::new();
+        let (top, gateway) = (tempfile::tempdir().unwrap(), bucket.gateway().await);
+        for (root, store) in [(top.path(), &open(top.path())), (&bucket.root(), &gateway.store)] {
+            let store = &store.clone().with_guarded(Guarded { manifests: true, uploads: true, packs: true });
+            let folder =
+                root.join(store.locate(&upload(store, "m", &files_of(1)).await).await.unwrap().folder);
+            fs::write(folder.join("sub/weights"), &edited).unwrap();
+            // This bucket's ETags stay if a file is written behind its back.
+            let stamps = root.join(".chainload/attributes").read_dir().unwrap().flatten().map(|it| it.path());
+            let is_stale = |it: &Path| root != top.path() && it.extension().is_some_and(|it| it == "stamps");
+            stamps.filter(|it| is_stale(it)).for_each(|it| fs::remove_file(it).unwrap());
+            for _ in 0..2 {
+                fates(store, &ruthless()).await;
             }
+            assert_eq!(fs::read(folder.join("sub/weights")).unwrap(), edited);
+            assert!(listed(store).await.is_empty() && !folder.join("config").exists());
         }
-        for _ in 0..2 {
-            fates(store, &ruthless()).await;
-        }
-        assert!(
-            listed(store).await.is_empty() && folders.iter().all(|it| root.join(it).join("own").exists())
-        );
     }
 }
 
 #[tokio::test]
-async fn nor_is_what_they_added_to_an_upload_and_published_with_an_earlier_release() {
+async fn an_earlier_releases_upload_is_listed_since_it_may_have_been_published_in_place() {
     let root = tempfile::tempdir().unwrap();
     let (root, store) = (root.path(), &open(root.path()));
-    publish_step(store, root, UPLOAD, "m", 1).await;
-    write(&root.join(UPLOAD), &[("own", vec![2])]);
-    as_if_uploaded(root, publish(store, UPLOAD, "m").await);
-    for _ in 0..2 {
-        fates(store, &ruthless()).await;
-    }
-    assert!(listed(store).await.is_empty());
-    let is_there = root.join(UPLOAD).join("own").exists();
-    chainload_abilities::known_bug("A200", "it is deleted", || assert!(is_there, "it is deleted"));
+    write(&root.join(UPLOAD), &files_of(1));
+    let model = publish(store, UPLOAD, "m").await;
+    fates(store, &ruthless()).await;
+    assert_eq!(fates(store, &Policy { deletes_files: false, ..ruthless() }).await[&model], Fate::Wait);
+    assert_eq!(store.gc(&ruthless()).await.unwrap()[0].unneeded.folders, [UPLOAD.into()].into());
+    assert_eq!(bytes_in(&root.join(UPLOAD)), 2510);
+    assert!(store.restore(&model).await.unwrap_err().is_not_found());
 }
 
 #[tokio::test]
