@@ -61,7 +61,7 @@ impl Store {
     /// The same, after the number of the move that made it so. Later moves have higher numbers.
     pub async fn last_move(&self, text: &str) -> Result<(u64, ModelRef), StoreError> {
         if !is_source(text) {
-            return self.last_move_of_tag(&text.parse()?, false).await;
+            return self.last_move_of_tag(&text.parse()?).await;
         }
         let url = canonical(text)?;
         let ((number, listed), mut models) = (Origin::new(self, &url).read().await?, Vec::new());
@@ -178,8 +178,7 @@ impl Store {
         let hashes =
             BTreeSet::<Digest>::from_iter(entries.iter().filter_map(|it| it.split('@').next()?.parse().ok()));
         let read = async |hash| {
-            let (mut origin, name) = (Origin::at(self, hash), format!("origins/{hash}"));
-            origin.0.is_wary = true;
+            let (origin, name) = (Origin::at(self, hash), format!("origins/{hash}"));
             let models = async || match origin.models().await {
                 Ok(models) if models.is_empty() => Err(StoreError::UnknownTag(name.clone())),
                 Err(cause @ (StoreError::Missing(_) | StoreError::Damaged { .. })) => {

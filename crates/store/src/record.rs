@@ -34,6 +34,9 @@ pub struct VersionRecord {
     pub first_published_unix_seconds: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retired_unix_seconds: Option<u64>,
+    /// The same moment by the clock of the machine that retired it, if the store's was ahead of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired_locally_unix_seconds: Option<u64>,
     /// Those that its writer knew of. `None` if that was an earlier build.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmations: Option<BTreeSet<Confirmation>>,
@@ -67,6 +70,11 @@ impl VersionRecord {
 
     pub fn has_upload(&self) -> bool {
         self.places().any(Location::may_be_upload)
+    }
+
+    /// When it was retired, for comparing with a machine's clock.
+    pub fn retired_locally(&self) -> Option<u64> {
+        self.retired_unix_seconds.map(|it| self.retired_locally_unix_seconds.unwrap_or(it))
     }
 
     pub(crate) fn first_published(&self) -> u64 {

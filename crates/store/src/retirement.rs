@@ -73,6 +73,7 @@ impl Store {
         let all = earlier.iter().chain([&own]).cloned().collect();
         self.change_record(model, &[], |old| VersionRecord {
             retired_unix_seconds: None,
+            retired_locally_unix_seconds: None,
             ..old.in_view_of(&all)
         })
         .await?;
@@ -92,7 +93,11 @@ impl Store {
         // The listing may be older than the record, whose last confirmation tells this retirement from the one before.
         let known = [stored, judged].into_iter().flat_map(|it| it.confirmations.iter().flatten().cloned());
         let judged = VersionRecord { confirmations: Some(known.collect()), ..judged.clone() };
-        let retired = || VersionRecord { retired_unix_seconds: Some(clock.now()), ..judged.clone() };
+        let retired = || {
+            let (now, earliest) = (clock.now(), clock.earliest());
+            let retired_locally_unix_seconds = (earliest < now).then_some(earliest);
+            VersionRecord { retired_unix_seconds: Some(now), retired_locally_unix_seconds, ..judged.clone() }
+        };
         self.change_record(model, &[Mark::Freed], |old| if old == *stored { retired() } else { old }).await
     }
 

@@ -352,21 +352,29 @@ def test_a_backup_whose_head_is_newer_than_its_moves_has_the_tag(rig: Rig, lacks
     rig.tag(0, 1, 2)
     for part in lacks:
         del rig.bucket.objects[f"{HEAD}@moves@{part}"]
-    kept = [0] if "2" in lacks else [1, 0]
+    kept = [0] if "2" in lacks else [1, 0] if "3.taken" in lacks else [2, 1, 0]
     assert [version for version, _ in rig.history()] == kept and rig.version() == kept[0]
-    # A move that was begun here may as well have been lost.
-    freeing = rig.cluster.command("gc", "--without-fleet", "--store", rig.bucket.store)
-    assert (freeing.returncode == 0) == ("3.taken" in lacks), freeing.stderr
+    rig.cluster.command("gc", "--without-fleet", "--store", rig.bucket.store, check=True)
     rig.tag(2)
-    assert [version for version, _ in rig.history()] == [2, *kept]
+    assert [version for version, _ in rig.history()] == [2, *(it for it in kept if it != 2)]
 
 
 def test_a_tag_whose_last_move_is_lost_gives_no_earlier_version(rig: Rig) -> None:
     rig.tag(0, 1)
     del rig.bucket.objects[f"{HEAD}@moves@2"]
+    assert rig.version() == 1
+    rig.tag(2)
+    assert [version for version, _ in rig.history()] == [2, 1, 0]
+
+
+def test_nor_does_one_whose_head_has_no_copy_of_that_move(rig: Rig) -> None:
+    rig.tag(0, 1)
+    del rig.bucket.objects[f"{HEAD}@moves@2"]
+    rig.bucket.objects[f"{HEAD}@moves"] = b"2\n"
     found = rig.cluster.command("resolve", "m:prod", "--store", rig.bucket.store)
-    with known_bug("B200", "it has gone back"):
-        assert (found.returncode, found.stdout.strip()) != (0, rig.refs[0]), "it has gone back"
+    assert found.returncode and "is missing" in found.stderr
+    rig.tag(1)
+    assert rig.version() == 1
 
 
 @pytest.mark.parametrize("write", range(WRITES - 1))

@@ -71,11 +71,11 @@ impl Watched {
     async fn look(&mut self, store: &Store, model: &ModelRef, used: f64) -> Result<(), StoreError> {
         let retired = match store.record(model).await {
             Err(StoreError::UnknownVersion(_)) => None,
-            record => record?.retired_unix_seconds,
+            record => record?.retired_locally(),
         };
         let is_new_use = used > self.settled;
         self.settled = self.settled.max(used);
-        // A record has only the second in which it was retired. If that is yet to come, the store's clock is ahead of
+        // A record has only the second in which it was retired. If that is yet to come, its writer's clock is ahead of
         // ours, and the use may have been later.
         let is_followed = |it: f64| self.settled >= it + 1.0 || is_new_use && it > unix_seconds();
         self.opposed = retired.filter(|&it| self.opposed == Some(it) || is_followed(it as f64));
@@ -86,5 +86,23 @@ impl Watched {
         let old = std::mem::replace(&mut self.objection, objection);
         crate::blocking(move || drop(old)).await;
         Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_use_that_ended_within_the_lead_of_the_stores_clock_counts() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::write(root.path().join("w"), "w").unwrap();
+    let store = Store::open(root.path().to_str().unwrap()).unwrap();
+    let model = store.publish("w", "m", &Default::default(), 1024, |_, _| {}).await.unwrap();
+    let (mut record, now) = (store.record(&model).await.unwrap(), unix_seconds() as u64);
+    (record.retired_locally_unix_seconds, record.retired_unix_seconds) = (Some(now - 500), Some(now - 100));
+    let path = root.path().join(format!(".chainload/versions/{model}"));
+    std::fs::write(path, serde_json::to_vec(&record).unwrap()).unwrap();
+    for (ago, objects) in [(600, false), (300, true)] {
+        let (since, next_look) = (Instant::now(), Instant::now());
+        let mut watched = Watched { since, next_look, settled: 0.0, objection: None, opposed: None };
+        watched.look(&store, &model, (now - ago) as f64).await.unwrap();
+        assert_eq!(watched.objection.is_some(), objects);
     }
 }

@@ -83,3 +83,16 @@ impl Store {
         Ok(written.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
     }
 }
+
+#[tokio::test]
+async fn a_retirement_is_dated_by_a_store_that_is_ahead_and_by_this_machine_too() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::write(root.path().join("w"), "w").unwrap();
+    let store = Store::open(root.path().to_str().unwrap()).unwrap();
+    let model = store.publish("w", "m", &Default::default(), 1024, |_, _| {}).await.unwrap();
+    let (record, before) = (store.record(&model).await.unwrap(), unix_seconds());
+    store.retire(&model, &record, &record, Clock { ahead_seconds: 9000 }).await.unwrap();
+    let record = store.record(&model).await.unwrap();
+    assert!(record.retired_unix_seconds >= Some(before + 9000));
+    assert!((before..=unix_seconds()).contains(&record.retired_locally().unwrap()));
+}

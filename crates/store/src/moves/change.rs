@@ -44,6 +44,7 @@ impl<V: Value> Series<'_, V> {
         sent: &Sent<V>,
     ) -> Result<Option<Change<V>>, StoreError> {
         let (files, head) = (&self.files, unless_unreadable(self.start().await)?.unwrap_or(0));
+        self.mend().await?;
         let mut last = self.last(head, None).await?;
         if let (None, change) = self.judge(&mut last, decide, sent).await?
             && !files.store.may_be_stale()
@@ -52,7 +53,7 @@ impl<V: Value> Series<'_, V> {
             // Its writer may have died before it could sync, or have had a umask that shuts readers out.
             if let Some(step) = last.step {
                 files.write(step.number, step.encode()).await?;
-                self.lead_readers(head, step.number).await?;
+                self.lead_readers(head, &step).await?;
             }
             return Ok(Some(change));
         }
@@ -80,7 +81,7 @@ impl<V: Value> Series<'_, V> {
         if !self.stands(number).await? {
             return Ok(None);
         }
-        self.lead_readers(head, number).await.map(|()| Some(change))
+        self.lead_readers(head, &step).await.map(|()| Some(change))
     }
 
     /// What to write after `last`, and what will have happened once that stands.
@@ -107,8 +108,8 @@ impl<V: Value> Series<'_, V> {
     }
 
     /// Readers go up from an earlier `head` by themselves, unless there is none, or our view of it is stale.
-    async fn lead_readers(&self, head: u64, number: u64) -> Result<(), StoreError> {
-        match self.set_start(number).await {
+    async fn lead_readers(&self, head: u64, step: &Move<V>) -> Result<(), StoreError> {
+        match self.set_start(step).await {
             Err(error) if head > 0 && !self.files.store.may_be_stale() => {
                 tracing::warn!("lookups will take longer until the next move: {error}");
                 Ok(())

@@ -46,6 +46,15 @@ impl<V: Value> Move<V> {
         encode(&self.value, self.unix_nanos.into_iter().chain(follows))
     }
 
+    /// Its number. A copy of it follows as white space, which 0.4.0 passes over.
+    pub fn encode_head(&self) -> String {
+        let (number, text) = (format!("{}\n", self.number), self.encode());
+        let words =
+            text.as_bytes().chunks(8).map(|it| it.iter().fold(0, |word, &it| word << 8 | u64::from(it)));
+        let copy = encode_numbers([hash(&text)].into_iter().chain(words));
+        if number.len() + copy.len() > V::MAX_FILE_BYTES { number } else { number + &copy }
+    }
+
     pub fn map<W>(self, change: impl FnOnce(V) -> W) -> Move<W> {
         let Self { number, value, unix_nanos, follows } = self;
         Move { number, value: change(value), unix_nanos, follows }
@@ -54,6 +63,15 @@ impl<V: Value> Move<V> {
     pub fn id(&self) -> MoveId {
         MoveId { number: self.number, hash: hash(&self.encode()) }
     }
+}
+
+/// A copy that is damaged or cut short is none.
+pub fn decode_head<V: Value>(text: &str) -> Result<(u64, Option<Move<V>>), String> {
+    let number = text.trim().parse::<u32>().map_err(|it| it.to_string())?.into();
+    let words = decode_numbers(text.lines().skip(1));
+    let bytes = words.iter().skip(1).flat_map(|it| it.to_be_bytes()).filter(|&it| it != 0);
+    let copy = String::from_utf8(bytes.collect()).ok().filter(|it| words.first() == Some(&hash(it)));
+    Ok((number, copy.and_then(|it| Move::decode(&it, number).ok())))
 }
 
 pub fn encode(value: &impl Value, numbers: impl IntoIterator<Item = u64>) -> String {
@@ -85,10 +103,13 @@ proptest::proptest! {
     #[test]
     fn a_move_reads_back_and_is_its_value_to_whoever_trims_it(time: u64, follows: Option<(u32, u64)>, names in 0..3_usize) {
         use chainload_model::{Digest, ModelRef};
-        let (digest, number, unix_nanos) = (Digest::of(b""), 1 << 32, Some(time));
-        let follows = follows.map(|(number, hash)| MoveId { number: number.into(), hash });
+        let (digest, number, unix_nanos) = (Digest::of(b""), u32::MAX.into(), Some(time));
+        let follows = follows.map(|(number, hash)| MoveId { number: u64::from(number / 2), hash });
         let step = Move { number, value: Some(digest), unix_nanos, follows };
         assert_eq!(step.encode().trim(), digest.to_string());
+        let head = step.encode_head();
+        assert_eq!((head.trim().parse(), decode_head(&head)), (Ok(number), Ok((number, Some(step)))));
+        assert_eq!(decode_head::<Option<Digest>>(&head[..head.len() - 2]), Ok((number, None)));
         assert_eq!(Move::decode(&step.encode(), number), Ok(step));
         let step = Move { number, value: vec![ModelRef { name: "m".into(), digest }; names], unix_nanos, follows };
         assert_eq!(step.encode().split_whitespace().count(), names);

@@ -2,7 +2,7 @@
 //! overwrites nothing newer.
 //!
 //! ```text
-//! HEAD           has a recent move's number. Readers start there, and go up.
+//! HEAD           has a recent move's number, and a copy of it. Readers start there, and go up.
 //! HEAD@N.taken   number N is used up. These have no gaps.
 //! HEAD@N         move N. Only its number's winner writes it, and may have died first.
 //! HEAD@N.fenced  when a later writer did not find move N, and so may pass over it

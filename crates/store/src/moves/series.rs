@@ -1,18 +1,20 @@
 //! Which of an entry's moves count.
 //!
 //! The head names a move that stands, so a higher move counts only if it descends from that one. Any other comes from
-//! another history: a copy of another store, or what a writer's stale view hid from it. A backup may have a head without
-//! its move. The highest move below it then takes its place.
+//! another history: a copy of another store, or what a writer's stale view hid from it. The head has a copy of its move,
+//! which stands in for a lost file. A backup may have a head whose number was not even taken when its files were listed.
+//! The highest move below it then takes its place.
 //!
 //! A move by 55530738 names no forerunner, so above the head nothing tells whether it was made here. That is an error.
 
-use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow, time::Duration};
+use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
 use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
 
 use super::{
     Moves, fenced,
-    format::{Move, Value, decode_numbers, unix_nanos},
+    format::{Move, Value, decode_head, decode_numbers, unix_nanos},
 };
 use crate::{StoreError, layout::parse_path, retry::retrying};
 
@@ -29,10 +31,9 @@ pub struct Series<'a, V> {
     pub files: Moves<'a>,
     /// Not so for the tags of earlier releases, where a move counts unless the store contradicts it.
     pub has_seen_head: bool,
-    /// For a reader that deletes by what it finds. It takes no guess where the head's move may have been lost.
-    pub is_wary: bool,
+    /// From the head that was last read.
+    copy: Mutex<Option<Move<V>>>,
     damaged: Damaged<'a>,
-    values: PhantomData<V>,
 }
 
 /// The end of a series.
@@ -55,17 +56,30 @@ impl<V> Last<V> {
 
 impl<'a, V: Value> Series<'a, V> {
     pub fn new(files: Moves<'a>, damaged: impl Fn(&str, String) -> StoreError + Send + Sync + 'a) -> Self {
-        Self { files, has_seen_head: true, is_wary: false, damaged: Box::new(damaged), values: PhantomData }
+        Self { files, has_seen_head: true, copy: Mutex::default(), damaged: Box::new(damaged) }
     }
 
-    /// The number in a head that holds nothing else.
+    /// The head's number.
     pub async fn start(&self) -> Result<Option<u64>, StoreError> {
-        let decode = |text: &str| text.trim().parse::<u32>().map(u64::from).map_err(|it| it.to_string());
-        self.read(&self.files.head, decode).await
+        let (number, copy) = self.read(&self.files.head, decode_head).await?.unzip();
+        *self.copy.lock() = copy.flatten();
+        Ok(number)
     }
 
-    pub(super) async fn set_start(&self, number: u64) -> Result<(), StoreError> {
-        retrying(|| self.files.write_at(&self.files.head, format!("{number}\n"))).await
+    pub(super) async fn set_start(&self, step: &Move<V>) -> Result<(), StoreError> {
+        retrying(|| self.files.write_at(&self.files.head, step.encode_head())).await
+    }
+
+    /// Due before the head is replaced, since it may have the only copy of its move.
+    pub(super) async fn mend(&self) -> Result<(), StoreError> {
+        let Some(step) = self.copy.lock().clone() else { return Ok(()) };
+        let path = self.files.path(step.number);
+        if matches!(self.read(&path, |_| Ok(())).await, Ok(None))
+            && retrying(|| self.files.is_taken(step.number)).await?
+        {
+            self.files.write(step.number, step.encode()).await?;
+        }
+        Ok(())
     }
 
     /// The move that a reader goes by, given the head's number. If the last is fenced, a rival may be about to pass over
@@ -75,15 +89,12 @@ impl<'a, V: Value> Series<'a, V> {
         loop {
             let Last { known, step, trouble, .. } = self.last(head, None).await?;
             trouble.map_or(Ok(()), Err)?;
-            if step.as_ref().is_none_or(|it| it.number < head) && head > 0 {
-                let (path, may_be_lost) =
-                    (self.files.path(head), retrying(|| self.files.is_taken(head)).await?);
-                if step.is_none() || self.files.store.may_be_stale() || self.is_wary && may_be_lost {
-                    return Err(StoreError::Missing(path));
-                }
-                if may_be_lost {
-                    tracing::warn!("{path} is missing, as from a backup; going by the move before it");
-                }
+            if step.as_ref().map_or(0, |it| it.number) < head
+                && (step.is_none()
+                    || self.files.store.may_be_stale()
+                    || retrying(|| self.files.is_taken(head)).await?)
+            {
+                return Err(StoreError::Missing(self.files.path(head)));
             }
             match step {
                 Some(it)
@@ -227,7 +238,9 @@ impl<'a, V: Value> Series<'a, V> {
         if number == 0 {
             return Ok(None);
         }
-        self.read(&self.files.path(number), |text| Move::decode(text, number)).await
+        let found = self.read(&self.files.path(number), |text| Move::decode(text, number)).await?;
+        let copy = self.copy.lock().clone().filter(|it| it.number == number && found.is_none());
+        Ok(if copy.is_some() && retrying(|| self.files.is_taken(number)).await? { copy } else { found })
     }
 
     /// `None` only if the file is shown to be absent.

@@ -114,17 +114,12 @@ impl Store {
         Ok(changes.into_iter().take(most).map(describe).collect())
     }
 
-    /// Unlike [`Self::resolve_movable`], it fails if the last move may have been lost, so `gc` can go by it.
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
-        Ok(self.last_move_of_tag(tag, true).await?.1)
+        Ok(self.last_move_of_tag(tag).await?.1)
     }
 
-    pub(crate) async fn last_move_of_tag(
-        &self,
-        tag: &Tag,
-        is_wary: bool,
-    ) -> Result<(u64, ModelRef), StoreError> {
-        let now = Box::pin(Pointer::of(tag, self).with_wariness(is_wary).read()).await?;
+    pub(crate) async fn last_move_of_tag(&self, tag: &Tag) -> Result<(u64, ModelRef), StoreError> {
+        let now = Box::pin(Pointer::of(tag, self).read()).await?;
         match now.digest {
             Some(digest) => Ok((now.number, tag.version(digest))),
             None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),

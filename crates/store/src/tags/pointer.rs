@@ -66,11 +66,6 @@ impl<'a> Pointer<'a> {
         Self { tag, series: tag.series(store, tag.moves_path()), old: OldTag::of(tag, store) }
     }
 
-    pub fn with_wariness(mut self, is_wary: bool) -> Self {
-        self.series.is_wary = is_wary;
-        self
-    }
-
     pub async fn read(&self) -> Result<Position, StoreError> {
         let Move { number, value: Setting { digest, replaces, .. }, .. } = match self.last().await? {
             Some(step) => step,

@@ -91,7 +91,8 @@ async fn fates(store: &Store, policy: &Policy) -> BTreeMap<ModelRef, Fate> {
 fn bytes_in(root: &Path) -> u64 {
     let is_counted = |it: &walkdir::DirEntry| {
         let name = it.file_name().to_string_lossy();
-        let is_left = name.parse::<ModelRef>().is_ok() || name.contains(".freed-") || name.contains(".upload-");
+        let is_left =
+            name.parse::<ModelRef>().is_ok() || name.contains(".freed-") || name.contains(".upload-");
         let is_left = is_left || (name.parse::<Digest>().is_ok() && it.file_type().is_file());
         !is_left && !["tags", "sweeps"].contains(&&*name)
     };
