@@ -1,5 +1,5 @@
-# B201. `prefetch` and `pin` do not wait for a store that is not mounted yet
-Status: open
+# B201. `prefetch` and `pin` did not wait for a store that was not mounted yet
+Status: fixed
 
 **Found by** a reading of what [T12g](T12g-never-mounted-store-fails-loads.md) had left, by a model.
 
@@ -8,6 +8,9 @@ If the node has the version cached, `prefetch` exits with 66 and wrongly says th
 
 **Cause.** Both look up their version before they begin, and only a load repeats a failed step (`crates/agent/src/loads/unmounted.rs`).
 
-**Tried.** Nothing for these commands. T12g has why an empty directory cannot count as an outage everywhere.
+**Fix.** Both repeat a request that the agent has refused for want of the mount, and say so once. `prefetch --timeout` ends that.
+To the agent, a record that such a store lacks is an outage (`Store::doubting_absence`), so a cached version is staged, and a bare mount point with a stray file in it counts too.
 
 **Test.** `test_prefetch_and_pin_wait_for_such_a_store_too`.
+
+**Cost.** Where nothing was ever published, and on a node that is run with an empty store, they wait for a wrong digest or tag, as `run` does.

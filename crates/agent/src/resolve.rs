@@ -80,7 +80,9 @@ impl Resolver {
         if self.cache.models().contains(model) {
             return Ok(());
         }
-        let (kind, cause) = match timeout(STORE_TIMEOUT, retrying(|| self.store.record(model))).await {
+        let look_up =
+            async { self.store.doubting_absence(retrying(|| self.store.record(model)).await).await };
+        let (kind, cause) = match timeout(STORE_TIMEOUT, look_up).await {
             Ok(Ok(_)) => return Ok(()),
             Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
             Ok(Err(error @ StoreError::Denied { .. })) => (RefusalKind::Denied, error.to_string()),

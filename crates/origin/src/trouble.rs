@@ -1,5 +1,5 @@
 //! What is wrong with this node's storage, for whoever has to mend it.
-//! Nothing is decided from this, but whether a failure is older than a load.
+//! Nothing is decided from this, but whether a failure is older than a load, and whether a mount could end it.
 
 use std::{
     net::SocketAddr,
@@ -45,6 +45,8 @@ pub struct StorageTrouble {
     /// A stale mirror gets most chunks right, so a good read shows little unless a new load made it.
     ends_with_good_read: bool,
     pub seen: Instant,
+    /// When a lender last said that its store has no sound copy of the version either.
+    pub shared: Option<Instant>,
     logged: Instant,
     recheck: Option<Recheck>,
 }
@@ -111,6 +113,15 @@ impl Troubles {
         *self.lacking_lender.lock() = Some((what, Instant::now()));
     }
 
+    pub fn note_bad_elsewhere(&self, version: Digest) {
+        let now = Some(Instant::now());
+        self.storage
+            .lock()
+            .iter_mut()
+            .filter(|it| it.version == Some(version))
+            .for_each(|it| it.shared = now);
+    }
+
     /// Somebody has the version's manifest.
     pub fn confirm(&self, version: Digest) {
         self.storage.lock().iter_mut().for_each(|it| it.is_version_real |= it.version == Some(version));
@@ -140,6 +151,7 @@ impl Troubles {
     fn note(&self, version: Option<Digest>, fault: StorageFault, cause: &str, recheck: Option<Recheck>) {
         self.counters.add(Count::StorageErrors(fault.name()), 1);
         let (mut all, now) = (self.storage.lock(), Instant::now());
+        let shared = all.iter().filter(|it| it.version == version).filter_map(|it| it.shared).max();
         let same = all.iter().position(|it| (it.version, it.fault) == (version, fault));
         let same = same.map(|at| all.remove(at));
         let logged = same.as_ref().map(|it| it.logged).filter(|&at| now < at + WARNING_GAP);
@@ -159,6 +171,7 @@ impl Troubles {
             is_version_real: fault != StorageFault::Missing || same.is_some_and(|same| same.is_version_real),
             ends_with_good_read: fault == StorageFault::Unreachable,
             seen: now,
+            shared,
             logged,
             recheck,
         });

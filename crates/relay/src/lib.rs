@@ -181,6 +181,11 @@ impl Relay {
         self.context().storage.troubles.storage_for(version)
     }
 
+    /// Whether another agent, whose store is there, has found this version's files gone or changed `since` then.
+    pub fn is_bad_elsewhere(&self, version: Digest, since: std::time::Instant) -> bool {
+        self.storage_trouble_for(version).is_some_and(|it| it.shared >= Some(since))
+    }
+
     /// Somebody has to wait, since storage cannot be listed for now.
     pub fn note_failed_listing(&self, lookup: Lookup, cause: &str) {
         let recheck =

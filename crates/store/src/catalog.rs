@@ -4,7 +4,7 @@ use chainload_model::{DifferenceName, Digest, Manifest, ManifestError, ModelRef,
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::{
-    Store, StoreError,
+    Store, StoreError, UNMOUNTED,
     backend::{Backend, fresh::is_in_user_space},
     layout::{OWN_FOLDER, manifest_path, parse_path},
     retry::retrying,
@@ -42,10 +42,9 @@ impl Store {
     /// Due before saying that something is not published: a mount point with nothing on it lacks everything.
     pub async fn check_is_mounted(&self) -> Result<(), StoreError> {
         match &*self.backend {
-            Backend::Directory(directory) if directory.is_empty().await => Err(StoreError::Unavailable {
-                path: self.to_string(),
-                cause: "it is empty; check --store, and the mount".into(),
-            }),
+            Backend::Directory(directory) if directory.is_empty().await => {
+                Err(StoreError::Unavailable { path: self.to_string(), cause: UNMOUNTED.into() })
+            }
             _ => Ok(()),
         }
     }

@@ -53,5 +53,5 @@ def test_a_move_that_the_mount_does_not_show_yet_gives_no_old_version(cluster: C
     with mounted(cluster, "--dir-cache-time=1h") as point:
         assert resolve(cluster, point) == first
         tag(cluster, cluster.index("two"), cluster.store)
-        assert (point / ".chainload/tags/m@prod@moves").read_text() == "2\n"
+        assert (point / ".chainload/tags/m@prod@moves").read_text().strip() == "2"
         assert first not in cluster.command("resolve", "m:prod", "--store", point).stdout

@@ -7,7 +7,6 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from itertools import product
 from pathlib import Path
 from urllib.parse import unquote
@@ -445,7 +444,13 @@ def test_a_bad_source_fails_a_node_that_has_no_store(cluster):
     assert agent.command("run", ref, "--timeout=100", "--", "true").returncode == 1
 
 
-def test_the_rest_of_a_version_waits_for_a_store_that_has_not_been_mounted(cluster):
+def mount(cluster: Cluster) -> None:
+    for name in "m", ".chainload":
+        (cluster.dir / "away" / name).rename(cluster.store / name)
+
+
+@pytest.mark.parametrize("peers", [0, 2])
+def test_the_rest_of_a_version_waits_for_a_store_that_has_not_been_mounted(cluster, peers):
     ref, agent = (
         cluster.publish("m", {"a": os.urandom(9 << 20), "b": os.urandom(9 << 20)}),
         cluster.add_agent(),
@@ -453,26 +458,35 @@ def test_the_rest_of_a_version_waits_for_a_store_that_has_not_been_mounted(clust
     agent.command("run", ref, "--only=a", "--", "true", check=True)
     agent.kill()
     move_all(cluster.store, cluster.dir / "away")
+    for _ in range(peers):
+        cluster.add_agent()
     agent.start()
-    code = agent.command("run", ref, "--timeout=60", "--", "true").returncode
-    with known_bug("D250", "it fails with 1."):
-        assert code == 124, f"it fails with {code}."
+    load = agent.spawn("run", ref, "--timeout=100", "--", "true", stderr=subprocess.PIPE)
+    assert any("check --store, and the mount" in line and "waiting" in line for line in load.stderr)
+    mount(cluster)
+    assert load.wait() == 0
 
 
-@pytest.mark.parametrize("case", ["prefetch", "prefetch a cached version", "pin a tag"])
-def test_prefetch_and_pin_wait_for_such_a_store_too(cluster: Cluster, case: str) -> None:
+@pytest.mark.parametrize("has_stray_file", [False, True])
+@pytest.mark.parametrize("case", ["prefetch", "prefetch a tag", "prefetch a cached version", "pin a tag"])
+def test_prefetch_and_pin_wait_for_such_a_store_too(
+    cluster: Cluster, case: str, has_stray_file: bool
+) -> None:
     ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
     cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
-    if case != "prefetch":
+    if "prefetch" not in case or "cached" in case:
         agent.command("run", ref, "--", "true", check=True)
     agent.kill()
     move_all(cluster.store, cluster.dir / "away")
+    if has_stray_file:
+        (cluster.store / "not-mounted").touch()
     agent.start()
-    command = agent.spawn(case.split()[0], "m:prod" if "tag" in case else ref)
-    with suppress(subprocess.TimeoutExpired):
-        command.wait(timeout=60)
-    with known_bug("B201", "it has failed"):
-        assert not command.returncode, "it has failed"
+    name = "m:prod" if "tag" in case else ref
+    command = agent.spawn(case.split()[0], name, stderr=subprocess.PIPE)
+    if "cached" not in case:
+        assert "waiting for storage" in command.stderr.readline()
+        mount(cluster)
+    assert command.wait() == 0
 
 
 @pytest.mark.parametrize("folder", ["versions", "tags"])

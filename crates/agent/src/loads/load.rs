@@ -320,22 +320,34 @@ impl Load {
     }
 
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
-        let mut retries = Retries::default();
+        let retries = &Mutex::new(Retries::default());
         // More than one transfer only after a setback, or if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
         loop {
             match self.seal(fill).await {
                 Ok(()) => return Ok(()),
                 Err(SealError::Io(error)) => return Err(self.tier_failed(&error)),
-                Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
+                Err(SealError::Incomplete) => {}
             }
-            let moved = tokio::select! {
-                biased;
-                never = self.measure_speed() => match never {},
-                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved,
+            let transfer = |asked| async move {
+                if asked != self.asked {
+                    *retries.lock() = Retries::default();
+                }
+                self.enter(Step::Filling(Arc::downgrade(fill)));
+                let moved = tokio::select! {
+                    biased;
+                    never = self.measure_speed() => match never {},
+                    moved = self.loader.fill(&self.model, asked, fill.clone()) => moved,
+                };
+                let outcome = moved.or_else(|setback| retries.lock().allow(setback));
+                // A node may be run with no store. No mount will mend files that a peer's store has lost too.
+                match self.loader.relay.is_bad_elsewhere(self.model.digest, self.asked) {
+                    true => self.loader.unless_unmounted(&self.model, outcome).await,
+                    false => outcome,
+                }
             };
-            self.loader
-                .unless_unmounted(&self.model, moved.or_else(|setback| retries.allow(setback)))
-                .await?;
+            let waits_for =
+                |waiting_for| self.enter(Step::Queued { total_bytes: fill.total_bytes(), waiting_for });
+            once_mounted(&self.loader.store, self.asked, waits_for, transfer).await?;
         }
     }
 

@@ -6,7 +6,7 @@ use chainload_cache::{Cache, Fill, LateRoom, Placement};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_model::{ChunkSet, Digest, Manifest, Part, Selection};
 use chainload_relay::{Relay, RelayError};
-use chainload_store::{Store, StoreError};
+use chainload_store::{Store, StoreError, UNMOUNTED};
 
 use super::{
     metrics::LoadMetrics, retries::Setback, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable,
@@ -110,9 +110,10 @@ impl Loader {
         outcome: Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         if let Err(Refusal { kind: RefusalKind::UnknownVersion | RefusalKind::BadSource, .. }) = outcome
-            && let Err(trouble) = self.store.check_is_mounted().await
+            && self.store.may_be_unmounted().await
         {
-            return Err(self.refusal(RefusalKind::Failed, model, trouble));
+            let cause = format_args!("the store {}: {UNMOUNTED}", self.store);
+            return Err(self.refusal(RefusalKind::Failed, model, cause));
         }
         outcome
     }

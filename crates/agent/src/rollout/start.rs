@@ -161,7 +161,8 @@ impl Rollouts {
 
     /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.
     pub(super) async fn check_published(&self, model: &ModelRef) -> Result<Option<String>, Refusal> {
-        match timeout(RECORD_TIMEOUT, self.store.locate(model)).await {
+        let look_up = async { self.store.doubting_absence(self.store.locate(model).await).await };
+        match timeout(RECORD_TIMEOUT, look_up).await {
             Ok(Ok(_)) => Ok(None),
             Ok(Err(StoreError::UnknownVersion(_))) => {
                 let cause = "it is not published under this name; `chainload versions` lists what is";

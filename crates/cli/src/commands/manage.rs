@@ -11,7 +11,10 @@ use chainload_client::{
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 
-use super::{AnyVersionOnNode, Form, Scope, Share, scope::resolve_among};
+use super::{
+    AnyVersionOnNode, Form, Scope, Share,
+    scope::{once_mounted, resolve_among},
+};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -42,7 +45,8 @@ pub fn evict(EvictArgs { args, dry_run }: EvictArgs) -> anyhow::Result<()> {
 pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let client = args.version.socket.client();
     let targets = args.scope.targets();
-    let model = resolve_among(targets.as_ref(), &args.version.model, &client)?;
+    let resolve = || resolve_among(targets.as_ref(), &args.version.model, &client);
+    let model = if action == Action::Pin { once_mounted(None, resolve) } else { resolve() }?;
     let Some(targets) = targets else {
         let outcome = client.manage(action, &model)?;
         if outcome == Outcome::DoneUntilReboot {

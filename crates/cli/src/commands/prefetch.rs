@@ -11,7 +11,11 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 
 use self::staging::{await_staging, left, no_such_target, timed_out};
-use super::{AnyVersionOnNode, Form, Share, TargetFlags, note_choice, scope::resolve_among, status};
+use super::{
+    AnyVersionOnNode, Form, Share, TargetFlags, note_choice,
+    scope::{once_mounted, resolve_among},
+    status,
+};
 use crate::units::parse_duration;
 
 #[derive(clap::Args)]
@@ -71,12 +75,13 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     super::run::part_of(&args.version.model, args.only.clone())?;
-    let model = match (client.resolve_any(&args.version.model), &args.version.model) {
+    let resolve = || match (client.resolve_any(&args.version.model), &args.version.model) {
         (Err(Error::Refused(_)), name @ AnyRef::Version(_)) if args.cancel => {
-            resolve_among(Some(&Targets::default()), name, &client)?
+            resolve_among(Some(&Targets::default()), name, &client)
         }
-        (found, _) => found.map_err(explain)?,
+        (found, _) => found.map_err(explain),
     };
+    let model = if args.cancel { resolve() } else { once_mounted(deadline, resolve) }?;
     note_choice(&args.version.model, &model);
     if args.cancel {
         client.cancel_prefetch(&model).map_err(explain)?;
@@ -85,9 +90,9 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
             format_args!("{label}: cancelled; what was staged stays as cache"),
         )?);
     }
-    let rollout = client
-        .prefetch_only(&model, args.only, args.tier, &args.targets.into(), args.lifetime)
-        .map_err(explain)?;
+    let targets = args.targets.into();
+    let start = || client.prefetch_only(&model, args.only.clone(), args.tier, &targets, args.lifetime);
+    let rollout = once_mounted(deadline, || start().map_err(explain))?;
     if args.detach {
         if rollout.targets != Targets::default() {
             let fleet = status::poll(&client, &rollout.targets)?;

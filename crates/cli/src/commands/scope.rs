@@ -1,8 +1,11 @@
 //! The nodes of a command that stays on this one unless told otherwise.
 
+use std::time::{Duration, Instant};
+
 use chainload_client::{
     AnyRef, Client, Error::Refused, ModelRef, RefusalKind, labels::Condition, status::Targets,
 };
+use chainload_store::UNMOUNTED;
 use clap::{
     ArgMatches, Args, Command, Error, FromArgMatches, builder::BoolishValueParser, error::ErrorKind,
     parser::ValueSource,
@@ -33,6 +36,8 @@ impl Scope {
     }
 }
 
+use super::prefetch::staging::{left, timed_out};
+
 /// Other nodes may hold or stage a version that this one lacks, and that the store no longer lists.
 pub fn resolve_among(targets: Option<&Targets>, name: &AnyRef, client: &Client) -> anyhow::Result<ModelRef> {
     match (client.resolve_any(name), name, targets) {
@@ -52,6 +57,24 @@ pub fn resolve_among(targets: Option<&Targets>, name: &AnyRef, client: &Client) 
             Ok(found.ok_or(Refused(refusal))?)
         }
         (found, ..) => Ok(found.inspect(|it| super::note_choice(name, it))?),
+    }
+}
+
+/// Repeats a request that the agent has refused for want of its store's mount, as a load would be.
+pub fn once_mounted<T>(deadline: Option<Instant>, ask: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let mut has_said = false;
+    loop {
+        let cause = match ask() {
+            Err(error) if error.to_string().contains(UNMOUNTED) => format!("storage ({error})"),
+            outcome => return outcome,
+        };
+        if !std::mem::replace(&mut has_said, true) {
+            crate::output::note(format_args!("waiting for {cause}"));
+        }
+        std::thread::sleep(left(deadline).min(Duration::from_secs(1)));
+        if left(deadline).is_zero() {
+            return Err(timed_out(cause));
+        }
     }
 }
 

@@ -362,7 +362,9 @@ fn a_borrower_that_never_reads_stops_no_other() -> Result<()> {
             match frame::read(&mut connection, 16).await? {
                 LenderReply::StillReading => {}
                 // On a busy machine the store may be late.
-                LenderReply::Failed | LenderReply::Unpublished => connection.write_all(errand).await?,
+                LenderReply::Failed | LenderReply::Unpublished | LenderReply::BadSource => {
+                    connection.write_all(errand).await?
+                }
                 LenderReply::Read | LenderReply::ReadCoded => return Ok(()),
             }
         }

@@ -83,6 +83,7 @@ impl Lenders {
                     .await
                     .inspect_err(log_proof)?,
                 Reply::Failed => {}
+                Reply::BadSource => storage.troubles.note_bad_elsewhere(model.digest),
                 Reply::Unpublished => _ = tokio::spawn(report_lack(lender, model.clone(), storage.clone())),
             }
             // Idle connections must leave room for those that have work.
@@ -164,13 +165,24 @@ async fn can_read(
     let (_room, mut connection) =
         (storage.caller.room_for_stream(1)?, storage.caller.call(peer, &Hello::Lend).await?);
     for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
-        let (model, by) = (model.clone(), storage.caller.me);
-        let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };
+        let by = storage.caller.me;
+        let errand = Errand {
+            model: model.clone(),
+            id,
+            takes_coding: false,
+            is_background: false,
+            is_patient: true,
+            by,
+        };
         frame::write(&mut connection, &errand).await?;
         loop {
             match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
                 Reply::StillReading => {}
                 Reply::Read => break,
+                Reply::BadSource => {
+                    storage.troubles.note_bad_elsewhere(model.digest);
+                    return Ok(false);
+                }
                 _ => return Ok(false),
             }
         }

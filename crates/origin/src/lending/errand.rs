@@ -31,4 +31,6 @@ pub enum Reply {
     ReadCoded,
     /// The lender's store has no such version. Only the borrower can know whether it should.
     Unpublished,
+    /// Failed, and the lender's store is there, but the version's files are gone from it, or have changed.
+    BadSource,
 }

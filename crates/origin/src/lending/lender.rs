@@ -29,6 +29,7 @@ use crate::{
     manifests::{manifest_from_storage, send_manifest},
     pack::{LentPacks, Pack},
     storage::Storage,
+    trouble::StorageFault,
 };
 
 const STILL_READING: Duration = Duration::from_secs(1);
@@ -135,7 +136,8 @@ async fn lend(
     if let Some(number) = id.checked_sub(INQUIRY) {
         *is_inquiry = true;
         let refuses = host.refuses(&model, number.checked_sub(1));
-        return frame::write(connection, if refuses { &Reply::Failed } else { &Reply::Read }).await;
+        let reply = if refuses { refusal(storage, model.digest) } else { Reply::Read };
+        return frame::write(connection, &reply).await;
     }
     let model = host.choose_name(model);
     if id >= MAX_CHUNKS {
@@ -268,8 +270,17 @@ async fn lend(
         }
         Err(failure) => {
             host.handle_failed(&model, failure);
-            frame::write(connection, &Reply::Failed).await
+            frame::write(connection, &refusal(storage, model.digest)).await
         }
+    }
+}
+
+fn refusal(storage: &Storage, version: Digest) -> Reply {
+    match storage.troubles.storage_for(version).map(|it| it.fault) {
+        Some(StorageFault::Missing | StorageFault::WrongBytes) if !storage.store.is_unseen() => {
+            Reply::BadSource
+        }
+        _ => Reply::Failed,
     }
 }
 

@@ -24,7 +24,7 @@ use super::{
     mount::{Mount, STALL_TIMEOUT},
 };
 use crate::{
-    ManifestBuffer, StoreError, blocking,
+    ManifestBuffer, StoreError, UNMOUNTED, blocking,
     layout::{OWN_FOLDER, describes_files},
 };
 
@@ -162,7 +162,7 @@ impl Directory {
                 if error.is_not_found() && self.has_been_seen.load(Relaxed) && self.is_empty().await =>
             {
                 let path = self.root.display().to_string();
-                Err(StoreError::Unavailable { path, cause: "it is empty; check the mount".into() })
+                Err(StoreError::Unavailable { path, cause: UNMOUNTED.into() })
             }
             Err(StoreError::Denied { path, cause }) if describes_files(&path) => {
                 let advice = "it is for those who could read the model's files when they were published; to let \

@@ -1,5 +1,8 @@
 //! A move's file. Numbers follow its value on lines of their own, in binary, as spaces and tabs.
 
+/// A mount that remembers a file's size cannot read one that has shrunk, so a head is padded to this.
+const HEAD_BYTES: usize = 4096;
+
 /// What a move sets.
 pub trait Value: Clone + Send + Sync {
     const MAX_FILE_BYTES: usize;
@@ -52,7 +55,8 @@ impl<V: Value> Move<V> {
         let words =
             text.as_bytes().chunks(8).map(|it| it.iter().fold(0, |word, &it| word << 8 | u64::from(it)));
         let copy = encode_numbers([hash(&text)].into_iter().chain(words));
-        if number.len() + copy.len() > V::MAX_FILE_BYTES { number } else { number + &copy }
+        let head = if number.len() + copy.len() > V::MAX_FILE_BYTES { number } else { number + &copy };
+        format!("{head:\n<HEAD_BYTES$}")
     }
 
     pub fn map<W>(self, change: impl FnOnce(V) -> W) -> Move<W> {
@@ -109,7 +113,7 @@ proptest::proptest! {
         assert_eq!(step.encode().trim(), digest.to_string());
         let head = step.encode_head();
         assert_eq!((head.trim().parse(), decode_head(&head)), (Ok(number), Ok((number, Some(step)))));
-        assert_eq!(decode_head::<Option<Digest>>(&head[..head.len() - 2]), Ok((number, None)));
+        assert_eq!(decode_head::<Option<Digest>>(&head[..head.trim_end_matches('\n').len() - 1]), Ok((number, None)));
         assert_eq!(Move::decode(&step.encode(), number), Ok(step));
         let step = Move { number, value: vec![ModelRef { name: "m".into(), digest }; names], unix_nanos, follows };
         assert_eq!(step.encode().split_whitespace().count(), names);
