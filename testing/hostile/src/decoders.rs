@@ -131,6 +131,8 @@ fn catalog(bytes: &[u8]) -> bool {
 
 fn catalog_seeds() -> Vec<Vec<u8>> {
     let record = VersionRecord {
+        is_unguarded: true,
+        retired_locally_unix_seconds: Some(1),
         location: Location { folder: "a/b".into(), ..Location::default() },
         fallbacks: vec![Location { targets: [("w".into(), "c/d".into())].into(), ..Location::default() }],
         files: 1,

@@ -165,7 +165,7 @@ async fn ask(line: &mut Connection, errand: (&ModelRef, u32, bool, SocketAddr)) 
     loop {
         match frame::read(line, 16).await.unwrap() {
             Reply::StillReading => {}
-            Reply::Failed | Reply::Unpublished => return None,
+            Reply::Failed | Reply::Unpublished | Reply::BadSource => return None,
             Reply::Read | Reply::ReadCoded => {
                 let mut bytes = Vec::new();
                 return line.read_buf(&mut bytes).await.ok().map(|_| bytes);
