@@ -166,9 +166,10 @@ impl Cache {
     }
 
     /// By how much the whole copies on disk are smaller for being coded.
-    pub fn bytes_saved_on_disk(&self) -> u64 {
+    pub fn bytes_saved_on_disk(&self, counts: impl Fn(Digest) -> bool) -> u64 {
         let ledger = self.ledger();
-        let whole = ledger.entries().filter(|(_, entry)| entry.replica.is_complete());
+        let whole =
+            ledger.entries().filter(|(it, entry)| entry.replica.is_complete() && counts(it.model.digest));
         whole.map(|(_, entry)| (entry.replica.layout.space - entry.charge)[Tier::Disk]).sum()
     }
 

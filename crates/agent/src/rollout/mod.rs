@@ -339,7 +339,7 @@ impl Rollouts {
                 Tier::Ram => caps.ram_bytes = usage.cap_bytes,
                 // Coded copies take less than their size, which is as good as a larger cap.
                 Tier::Disk => {
-                    caps.disk_bytes = usage.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk())
+                    caps.disk_bytes = usage.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk(|_| true))
                 }
             }
         }

@@ -53,13 +53,18 @@ impl Rollouts {
         let mut declared = Vec::from_iter(ours.iter().filter(|it| it.rollout.declared.is_some()).cloned());
         if declared.iter().any(|it| it.rollout.pin) {
             let (standings, mut caps) = (self.standings(&declared), self.caps());
-            // Only the pins go by the disk's real room. It changes, so no rollout is refused for it.
-            let short_disk = self.cache.manage().short_disk();
-            if let Some(disk) = &short_disk {
-                caps.disk_bytes = disk.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk());
-            }
             // A pin that only an earlier declaration has asked for is about to be released.
             let mut pins = self.cache.manage().operators_pins();
+            // Only the pins go by the disk's real room. It changes, so no rollout is refused for it.
+            let (short_disk, cap_bytes) =
+                (self.cache.manage().short_disk(), self.cache.manage().capacity().caps);
+            let cap_bytes = short_disk.as_ref().map_or(cap_bytes[Tier::Disk as usize], |it| it.cap_bytes);
+            // What coding has saved on any other copy goes with that copy.
+            let stays = |digest| {
+                pins.contains(&digest)
+                    || declared.iter().any(|it| it.rollout.pin && it.rollout.model.digest == digest)
+            };
+            caps.disk_bytes = cap_bytes.saturating_add(self.cache.bytes_saved_on_disk(stays));
             declared.iter().for_each(|it| _ = pins.remove(&it.rollout.model.digest));
             let copies = self.cache.manage().versions().into_iter();
             for (tier, bytes) in copies.filter(|it| pins.contains(&it.model.digest)).flat_map(|it| it.tiers) {

@@ -1,6 +1,6 @@
 //! `apply`, and what ends a rollout.
 
-use chainload_lab::{Fault, Model, Shape, Tiers};
+use chainload_lab::{Data, Fault, Model, Shape, Tiers};
 
 use super::{gate::Gate, rollouts::wanted, *};
 use crate::{
@@ -347,6 +347,20 @@ fn a_pin_gives_way_to_a_higher_model_in_every_tier_that_it_holds() -> Result<()>
             [&high, &low].iter().all(|it| cached(&cluster, 0, it)["pinned"] == true)
         })?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_pin_gives_way_on_disk_whatever_coding_has_saved_on_copies_that_will_go() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 1_000_000, disk: 10_000_000 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [idle, high, low] = [("a", 8, Data::Bf16), ("b", 9, Data::Random), ("c", 1, Data::Random)]
+        .map(|(name, mb, data)| cluster.publish(name, Shape { data, ..Shape::of(mb * 1_030_000) }).unwrap());
+    let on_disk = |model| format!("{}tier = 'disk'\n", pinned(&[model]));
+    assert_eq!(apply(&cluster, &on_disk(&low))?.0, 0);
+    printed(&cluster, 0, &["prefetch", &idle.reference, "--tier=disk"])?;
+    apply(&cluster, &(on_disk(&high) + &on_disk(&low)))?;
+    assert_eq!(cached(&cluster, 0, &high)["tiers"]["disk"], high.bytes);
     Ok(())
 }
 
