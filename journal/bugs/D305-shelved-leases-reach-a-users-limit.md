@@ -11,4 +11,4 @@ Status: fixed
 
 **Test.** `test_a_users_servers_may_have_more_leases_between_them_than_each_has_descriptors`.
 
-**Cost.** With `--release-when-ready` every lease may end, so an ordinary user's such servers can have only `ulimit -Hn` versions between them.
+**Cost.** With `--release-when-ready` every lease may end, so an ordinary user's such servers can have only `ulimit -Hn` versions between them. [D401](D401-released-leases-reach-a-users-limit.md) has ended that.

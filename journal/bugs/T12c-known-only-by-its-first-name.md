@@ -1,5 +1,5 @@
 # T12c. A version was known only by the first name that it was loaded under
-Status: open
+Status: fixed
 
 **How it showed.** The same files were published as `staging` and then as `prod`, and a node had run both. With the store away, `run prod@` and twelve digits waited, though the version was in memory.
 Once `prod` was withdrawn, `evict` of it exited with 66. Once `staging` was, a file that a reader of `prod` had lost was never fetched again.
@@ -22,9 +22,12 @@ A load that fails is tried once more, under a name that is still published. The 
 A made-up name is refused anyway while the store answers.
 The test is `crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one`.
 
-**Still open.** A separate test of that fix, by a model, found that the symptom had only moved from the second name to the ninth, since 16 are still kept. Its expected failure is in `python/tests/test_kept_parts.py`.
+**A third report.** A separate test of that fix, by a model, found that the symptom had only moved from the second name to the ninth, since 16 are still kept.
 
 **Tried, and not kept.** With no bound on names that test passes, and `a_crowd_of_names_is_bounded_and_spares_the_first_and_the_latest` fails. While the store is away a whole digest is served under any name.
 So one client left 800 uncharged files in the tier in 51 s, `ls --json` grew by 72 bytes a name, and a cached load went from about 4 ms to about 35 ms in a debug build.
 Any bound only moves the symptom. Matching a short digest under every name would serve a cached version in place of another model's that starts with the same digits.
-Keeping all names that the store has confirmed, and 16 others, should do. That was not built.
+
+**Last fix.** The bound is deleted, with the order of names and the rule for which to keep. Since 0.4.0 no load is admitted under a name that a store has not vouched for, so a client can no longer make names up.
+The test is `test_a_short_digest_needs_no_storage_under_any_of_seventeen_names`. `every_name_of_a_crowd_outlasts_a_restart` replaces the test of the bound, which contradicted it.
+Each name still costs an empty file that is not charged, so whoever may publish a version under thousands of names can spend a kilobyte of kernel memory for each.

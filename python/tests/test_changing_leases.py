@@ -268,7 +268,7 @@ def test_the_lease_stays_while_an_engine_whose_first_thread_has_ended_uses_a_fil
 
 @pytest.mark.parametrize(
     ("limit", "flags"),
-    [("200", ["--on-change=true"]), ("200:1024", ["--release-when-ready", "--ready-url=http://127.0.0.1:1"])],
+    [("200", ["--on-change=true"]), ("200", ["--release-when-ready", "--ready-url=http://127.0.0.1:1"])],
 )
 def test_a_users_servers_may_have_more_leases_between_them_than_each_has_descriptors(
     cluster: Cluster, limit: str, flags: list[str]

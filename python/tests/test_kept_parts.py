@@ -164,8 +164,7 @@ def test_a_short_digest_needs_no_storage_under_any_of_seventeen_names(cluster: C
     for ref in refs:
         agent.command("run", ref, "--", "true", check=True)
     cluster.store.rename(cluster.dir / "away")
-    with known_bug("T12c", "needs storage"):
-        assert all(starts(agent, ref[:-52]) for ref in refs), "it needs storage"
+    assert all(starts(agent, ref[:-52]) for ref in refs), "it needs storage"
 
 
 def test_a_listing_says_that_a_disk_is_away(cluster: Cluster) -> None:

@@ -120,8 +120,35 @@ def test_a_load_waits_while_the_agent_is_short_of_descriptors(cluster: Cluster) 
         print(json.dumps(request), file=lines, flush=True)
         # Ten seconds of reports count as waiting.
         said = next((it for it in itertools.islice(lines, 40) if '"progress"' not in it), "")
-    with known_bug("D310", "Too many open files"):
         assert '"error"' not in said, said
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
+        assert '"ready"' in next(it for it in lines if '"progress"' not in it)
+
+
+def test_more_versions_start_early_than_the_agent_has_descriptors_for(
+    cluster: Cluster, held: HeldStore, gates: None
+) -> None:
+    agent = cluster.add_agent(store=held.url)
+    resource.prlimit(agent.process.pid, resource.RLIMIT_NOFILE, (160, 160))
+    refs = [cluster.publish(f"m{it}", {"w.bin": b"%d" % it}) for it in range(36)]
+    runs = [agent.spawn("run", it, "--early", "--", "sh", "-c", "cat {}/w.bin") for it in refs]
+    wait_until(
+        lambda: any(it.poll() for it in runs) or "descriptors" in agent.command("status", "--json").stdout
+    )
+    held.release_all()
+    assert [(it.stdout.read(), it.wait()) for it in runs] == [(str(it), 0) for it in range(36)]
+
+
+def test_no_wait_does_not_queue_behind_its_users_waiting_sets(cluster: Cluster) -> None:
+    agent = cluster.add_agent(ram_size="6MB")
+    served, large = (cluster.publish(it, {"w": os.urandom(3 << 20)}) for it in "ab")
+    [cold, *small] = (cluster.publish(f"l{it}", {"w": bytes([it])}) for it in range(32))
+    with chainload.open(served, socket=agent.socket), contextlib.ExitStack() as waiting:
+        for _ in range(9):
+            client = waiting.enter_context(send(agent, op="load", model=large, **{"with": small}))
+            said = next(it for it in client.makefile() if "space" in it or "other loads" in it)
+        assert "this user's other loads" in said
+        assert run(agent, cold, f"--with=x={small[0]}", "--no-wait") == 0
 
 
 def test_a_restart_opens_no_file_of_a_version_that_is_immutable(cluster: Cluster, gates: None) -> None:

@@ -2,6 +2,7 @@
 //!
 //! A [`Load`] is one wish for a version. The loads of one version share their work through the [`Loader`].
 
+mod descriptors;
 pub mod early;
 mod link_rates;
 mod load;

@@ -7,7 +7,7 @@ use chainload_client::{ModelRef, Progress, Refusal, Selection, protocol};
 use futures::future::try_join_all;
 
 use super::{
-    Load, Loader,
+    Load, Loader, descriptors,
     early::{EarlyLoad, EarlyLoads},
     table::Step,
 };
@@ -53,13 +53,23 @@ impl Reader {
     ) -> Result<Vec<Offered>, Refusal> {
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let manifests = Load::manifests(&loads, no_wait).await?;
-        let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
-        let offered = self.offer_all(fills, placement, early).await;
-        if offered.is_err() {
-            // Whoever hears this may try a smaller version at once.
-            self.loads[0].loader.cache.given_back().await;
+        let attempt = || async {
+            let fills = Load::admit_together(&loads, manifests.clone(), placement, no_wait).await?;
+            let offered = self.offer_all(fills, placement, no_wait, early).await;
+            if offered.is_err() {
+                // Whoever hears this may try a smaller version at once.
+                self.loads[0].loader.cache.given_back().await;
+            }
+            offered
+        };
+        loop {
+            match attempt().await {
+                Err(refusal) if !no_wait && descriptors::have_run_out(&refusal) => {
+                    descriptors::pause(loads[0]).await
+                }
+                offered => return offered,
+            }
         }
-        offered
     }
 
     /// What is handed over was looked at last. Root may spoil one version while another loads, or an early
@@ -68,11 +78,13 @@ impl Reader {
         &self,
         fills: Vec<Arc<Fill>>,
         placement: Placement,
+        no_wait: bool,
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
         let view = if early.is_some() { View::Early } else { View::Whole };
         let offer_each = || {
             try_join_all(self.loads.iter().zip(&fills).map(|(load, fill)| async move {
+                descriptors::await_turn(load, fill, no_wait).await?;
                 let mut offered = make_offer(load, fill.clone(), early, self.pid).await?;
                 // The path may move up to another copy while this one waits, or is checked.
                 while offered.fill.is_overtaken() {

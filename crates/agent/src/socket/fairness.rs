@@ -38,6 +38,8 @@ const REQUEST_BYTES: usize = 64 * MAX_REQUEST_BYTES;
 pub enum Lane {
     /// For reading a request, and for a load that is all in memory.
     Prompt,
+    /// For a load that will not queue for space.
+    Hurried,
     Waiting,
 }
 
@@ -47,8 +49,8 @@ struct Allowances {
     request_bytes: Semaphore,
 }
 
-fn lanes(versions: usize, request_bytes: usize) -> [Allowances; 2] {
-    [(); 2].map(|()| Allowances {
+fn lanes(versions: usize, request_bytes: usize) -> [Allowances; 3] {
+    [(); 3].map(|()| Allowances {
         versions: Semaphore::new(versions),
         request_bytes: Semaphore::new(request_bytes),
     })
@@ -62,7 +64,7 @@ pub struct Users {
 
 /// What all users but root and our own have between them. They take turns at each.
 struct Commons {
-    lanes: [Allowances; 2],
+    lanes: [Allowances; 3],
     /// They may have three quarters of the thread.
     rested: Mutex<Instant>,
     searches_paid: Mutex<Instant>,
@@ -70,7 +72,7 @@ struct Commons {
 
 /// What one user's connections have between them.
 pub struct Share {
-    lanes: [Allowances; 2],
+    lanes: [Allowances; 3],
     /// When it will have rested for as long as it has worked.
     rested: Mutex<Instant>,
     /// When a gap will have passed for each search that it has started.

@@ -17,7 +17,7 @@ pub struct Lines<'a> {
     share: &'a Share,
     /// Of its longest request. Its buffer stays that large.
     most_bytes: usize,
-    /// From a long request on, it has room in one lane or the other.
+    /// From a long request on, it has room in one of the lanes.
     prompt: Option<Vec<SemaphorePermit<'a>>>,
     waiting: Option<Vec<SemaphorePermit<'a>>>,
 }
@@ -32,11 +32,11 @@ impl<'a> Lines<'a> {
         self.most_bytes > SHORT_BYTES
     }
 
-    /// Leaves the prompt lane. `None` if the other has no room.
-    pub fn stand_aside(&mut self) -> Option<()> {
+    /// Leaves the prompt lane. `None` if the new one has no room.
+    pub fn stand_aside(&mut self, lane: Lane) -> Option<()> {
         if self.prompt.is_some() {
             self.waiting = None;
-            self.waiting = Some(self.share.draw_request_bytes(Lane::Waiting, self.most_bytes)?);
+            self.waiting = Some(self.share.draw_request_bytes(lane, self.most_bytes)?);
             self.prompt = None;
         }
         Some(())

@@ -142,7 +142,7 @@ impl Session<'_> {
                 self.load((model, part), with, tier, no_wait, has_lease, early && !may_be_old).await?
             }
             Request::Wait { model, until, part } => {
-                self.stand_aside()?;
+                self.stand_aside(Lane::Waiting)?;
                 self.await_searches(&[&model]).await?;
                 let load = Arc::new(Load::follow(&agent.loader, model).of_part(part));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
@@ -300,9 +300,9 @@ impl Session<'_> {
     }
 
     /// For a request that may wait for long.
-    fn stand_aside(&mut self) -> anyhow::Result<Lane> {
-        self.requests.decoder_mut().stand_aside().context("too many long requests are waiting")?;
-        Ok(Lane::Waiting)
+    fn stand_aside(&mut self, lane: Lane) -> anyhow::Result<Lane> {
+        self.requests.decoder_mut().stand_aside(lane).context("too many long requests are waiting")?;
+        Ok(lane)
     }
 
     async fn await_searches(&mut self, models: &[&ModelRef]) -> anyhow::Result<()> {
@@ -338,7 +338,8 @@ impl Session<'_> {
         let ticket = (!has_lease).then(|| marks.draw());
         let needs_a_lane = !with.is_empty() || self.requests.decoder().has_been_long();
         let is_cached = needs_a_lane && agent.loader.has_in_memory(&model, part.as_ref(), &with).await;
-        let lane = if is_cached { Lane::Prompt } else { self.stand_aside()? };
+        let cold = if no_wait { Lane::Hurried } else { Lane::Waiting };
+        let lane = if is_cached { Lane::Prompt } else { self.stand_aside(cold)? };
         let _drawn =
             self.attend(self.share.draw(lane, with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;

@@ -241,7 +241,8 @@ impl<R: StoredReplica> KeptCopy<'_, R> {
                 false => idle = piece,
             }
         }
-        pieces.extend(lasting.is_empty().then_some(rest));
+        // At least its parts' folders.
+        pieces.push(if lasting.is_empty() { rest } else { *charge - space(&has_room) });
         idle
     }
 }

@@ -1,6 +1,6 @@
 //! What one copy of a version is, and which of its chunks are verified. No I/O.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef, Part};
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ pub struct Contents {
     pub id: ReplicaId,
     pub name: String,
     /// Those that its folder records besides.
-    pub(crate) other_names: Mutex<Vec<String>>,
+    pub(crate) other_names: Mutex<BTreeSet<String>>,
     pub manifest: Arc<Manifest>,
     pub whole: Arc<Part>,
     pub layout: Layout,

@@ -141,7 +141,10 @@ impl<M: TierBackend> Ledger<M> {
     }
 
     pub(crate) fn note_name(&mut self, model: &ModelRef) {
-        self.versions.get_mut(&model.digest).into_iter().for_each(|version| version.note_name(&model.name));
+        self.versions
+            .get_mut(&model.digest)
+            .into_iter()
+            .for_each(|version| _ = version.names.insert(model.name.clone()));
     }
 
     /// Returns the version, for the list of pins. `None` if it has neither a replica nor a pin.
@@ -364,8 +367,7 @@ impl<M: TierBackend> Ledger<M> {
         let manifest = &replica.manifest;
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
-            names: Vec::new(),
-            first_names: vec![replica.name.clone()],
+            names: BTreeSet::new(),
             goes_once_idle: false,
             manifest: manifest.clone(),
             entries: Vec::new(),
@@ -374,7 +376,7 @@ impl<M: TierBackend> Ledger<M> {
             chosen_for_disk: None,
             preempt: watch::Sender::new(()),
         });
-        replica.other_names.lock().iter().chain([&replica.name]).for_each(|name| version.note_name(name));
+        version.names.extend(replica.other_names.lock().iter().chain([&replica.name]).cloned());
         version.entries.push_mut(Entry::new(replica))
     }
 

@@ -1,6 +1,6 @@
 //! One version in the ledger: its replicas, their charges, and what keeps each in place. No I/O.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use chainload_model::{ChunkSet, Manifest, ModelRef};
 use tokio::sync::watch;
@@ -10,18 +10,13 @@ use crate::{
     ledger::{backend::StoredReplica, entry::Entry},
 };
 
-/// A version that is asked for under more keeps the first eight and the latest eight.
-const MOST_NAMES: usize = 16;
-
 /// Always has a replica: at most one on disk, and more than one in memory only while one is copied from another, or
 /// the older still has readers.
 pub(crate) struct Version<R: StoredReplica> {
     /// Under its first name.
     pub model: ModelRef,
-    /// All that it was asked for under, the latest last.
-    pub names: Vec<String>,
-    /// Those of them that no later name pushes out.
-    pub first_names: Vec<String>,
+    /// All that it was asked for under. A store has vouched for each, so they need no bound.
+    pub names: BTreeSet<String>,
     /// It is a difference that a load was using when its version was evicted.
     pub goes_once_idle: bool,
     pub manifest: Arc<Manifest>,
@@ -50,17 +45,6 @@ pub(crate) enum Backup {
 }
 
 impl<R: StoredReplica> Version<R> {
-    pub fn note_name(&mut self, name: &str) {
-        self.names.retain(|it| it != name);
-        self.names.push(name.to_owned());
-        if self.first_names.len() < MOST_NAMES / 2 && !self.first_names.iter().any(|it| it == name) {
-            self.first_names.push(name.to_owned());
-        }
-        if self.names.len() > MOST_NAMES {
-            self.names.extract_if(.., |it| !self.first_names.contains(it)).next();
-        }
-    }
-
     pub fn is_difference(&self) -> bool {
         self.names.iter().all(|name| chainload_model::DifferenceName::parse(name).is_some())
     }

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    collections::BTreeSet,
     io::{self, ErrorKind},
     sync::Arc,
 };
@@ -58,7 +59,7 @@ pub(super) struct DiskFolder {
     pub marks: Option<Vec<u8>>,
     pub data_bytes: u64,
     pub occupied: u64,
-    other_names: Vec<String>,
+    other_names: BTreeSet<String>,
     staged: Staged,
     has_empty_part: bool,
 }

@@ -27,17 +27,15 @@ async fn a_second_name_outlasts_a_restart_and_a_reboot() {
 }
 
 #[tokio::test]
-async fn a_crowd_of_names_is_bounded_and_spares_the_first_and_the_latest() {
-    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("first"));
-    let cache = node.open();
-    let dir = model.load(&cache).await.dir.clone();
-    for at in 0..100 {
-        Model { name: format!("n{at}"), ..model.clone() }.load(&cache).await;
+async fn every_name_of_a_crowd_outlasts_a_restart() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("m"));
+    let (cache, crowd) = (node.open(), Vec::from_iter((100..200).map(|at| format!("n{at}"))));
+    for name in &crowd {
+        Model { name: name.clone(), ..model.clone() }.load(&cache).await;
     }
-    assert!(files_under(dir.parent().unwrap()).len() < 40);
+    node.check_ledger(&cache);
     drop(cache);
-    let names = names(&node.open());
-    assert!(["first", "n99"].iter().all(|it| names.contains(&it.to_string())), "{names:?}");
+    assert_eq!(names(&node.open()), crowd);
 }
 
 #[tokio::test]

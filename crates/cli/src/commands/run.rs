@@ -222,11 +222,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         vllm::Launch { asked, first, others: &models[1..], options: &options, release: release.as_ref() };
     args.vllm.apply(&mut command, launch);
     // A lease that is to end before the command does must have no copies that we cannot take back.
-    let ending = if args.release_when_ready {
-        leases.len()
-    } else {
-        (release.is_some() || args.on_change.is_some()).into()
-    };
+    // One that is only to become weak may, since its copies share its lock.
+    let ending = (release.is_some() || args.on_change.is_some()).into();
     leases.iter().skip(ending).try_for_each(hand_down)?;
     let mut awaited = Vec::new();
     if args.early {
@@ -242,7 +239,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let minder = node.into_minder(args.on_change.is_some() || args.vllm.asks_its_agent_later())?;
     let leases = Leases::new(leases)?;
-    if args.release_when_ready || args.on_change.is_some() {
+    if args.on_change.is_some() {
         hand_down(leases.shelf(ending)?)?;
     }
     let readiness =

@@ -139,7 +139,14 @@ impl Leases {
 
     /// From now on it keeps its version from `gc`, and from eviction only the files that are open.
     pub fn weaken(&self, lease: &Lease) -> io::Result<()> {
-        self.0.weak.lock().push(lease.as_fd().try_clone_to_owned()?);
+        let copy = lease.as_fd().try_clone_to_owned()?;
+        if let Some((.., lasting)) = &mut *self.0.shelf.lock() {
+            lasting
+                .iter_mut()
+                .filter(|it| **it == lease.as_fd().as_raw_fd())
+                .for_each(|it| *it = copy.as_raw_fd());
+        }
+        self.0.weak.lock().push(copy);
         // First, so that nobody checks files that have been evicted.
         self.end(lease.as_fd().as_raw_fd())?;
         keeper_locks::weaken(lease)
