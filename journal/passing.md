@@ -14,12 +14,14 @@ Batch schedulers backfill by each job's declared length. A lease declares none, 
 The search divides what is in use into pieces that can come free apart: a copy, or those of its files that the same parts keep. Loads further ahead are pieces too. It goes through the pieces from the largest,
 and drops each sum that has room for both loads, or for neither even with all the rest. Equal sums count once, so equal servers cost the square of their number. After 1,024 sums the load waits its turn.
 
-**The test** knows nothing of the rule. It plays one random history on a real cache twice, with and without the later loads, and compares who gets in. It found three flaws in the first draft, each after some 800 histories:
+**The test** knows nothing of the rule. It plays one random history on a real cache twice, with and without the later loads, and compares who gets in. It found five flaws in the first drafts, each after 700 to 3,300 histories:
 
 | history | cause | outcome |
 | --- | --- | --- |
 | Two queued loads want overlapping parts of one version. | What they share was counted twice. | Fixed. |
 | The queued load has a leased part in the wrong tier. | It was taken to keep that copy, where it would begin anew. | Fixed: both ways are tried. |
+| The queued load needs the room of a part's folder in its own copy. | All of that copy's bookkeeping was taken to last. | Fixed. |
+| A load further ahead will keep some files of a leased copy. | They were taken to come free with the rest. | Fixed. |
 | Two loads are queued for two tiers, to the last file. | Whether the second fits depends on where the first has put its files, which it chooses without regard to the second. | Left. The test queues one load for two tiers. |
 
 **What it costs.** A load that fits is still held back if it could keep an earlier one out: with 40 free, 45 queued and ten leases of 1, a further 1 waits, though those ten may never end. The two promises conflict there, and the earlier load wins.

@@ -74,7 +74,8 @@ pub(super) fn pass<M: TierBackend>(
             (placement == demand.placement && trims()).then_some(())?;
         }
         let taken = Vec::from_iter(demand.items.iter().zip(most_taken(plan, &needs, placement, &step)));
-        (!outlook.get_or_insert_with(|| Obstacles::of(ledger)).would_delay(&ahead, &taken)).then_some(step)
+        (!outlook.get_or_insert_with(|| Obstacles::of(ledger, &ahead)).would_delay(&ahead, &taken))
+            .then_some(step)
     })
 }
 
@@ -115,14 +116,14 @@ struct Obstacles<'l, M: TierBackend> {
 
 struct KeptCopy<'l, R: StoredReplica> {
     entry: &'l Entry<R>,
-    /// The parts that leases and loads keep.
+    /// The parts that leases and loads keep, or that queued loads will.
     ending: Vec<Arc<Part>>,
     /// Those that no wait frees.
     lasting: Vec<Arc<Part>>,
 }
 
 impl<'l, M: TierBackend> Obstacles<'l, M> {
-    fn of(ledger: &'l Ledger<M>) -> Self {
+    fn of(ledger: &'l Ledger<M>, ahead: &[&Demand]) -> Self {
         let in_memory = ledger.entries().filter(|(_, it)| !it.replica.is_on_disk());
         let copies = in_memory.map(|found| {
             let mut copy = KeptCopy { entry: found.1, ending: Vec::new(), lasting: Vec::new() };
@@ -132,6 +133,11 @@ impl<'l, M: TierBackend> Obstacles<'l, M> {
                     Hold::Kept(_) => copy.lasting.push(keep.part),
                     Hold::Free | Hold::Prefetch => {}
                 }
+            }
+            let queued =
+                ahead.iter().flat_map(|it| &it.items).filter(|it| it.model.digest == found.0.model.digest);
+            if !copy.ending.is_empty() || !copy.lasting.is_empty() {
+                copy.ending.extend(queued.map(|it| it.sizes.part.clone()));
             }
             copy
         });
