@@ -16,4 +16,4 @@ If `N.taken` is gone too, the store is just a backup whose files were listed bef
 
 **Test.** `test_a_tag_whose_last_move_is_lost_gives_no_earlier_version` and the one after it.
 
-**Cost.** A head takes 4 KiB, and a move makes one more read.
+**Cost.** A head takes 1,280 bytes, and a move makes one more read.

@@ -1,7 +1,7 @@
 //! A move's file. Numbers follow its value on lines of their own, in binary, as spaces and tabs.
 
-/// A mount that remembers a file's size cannot read one that has shrunk, so a head is padded to this.
-const HEAD_BYTES: usize = 4096;
+/// A mount that remembers a file's size cannot read one that has shrunk, so a head is padded to this. A tag's all fit.
+const HEAD_BYTES: usize = 1280;
 
 /// What a move sets.
 pub trait Value: Clone + Send + Sync {
@@ -45,16 +45,20 @@ impl<V: Value> Move<V> {
     }
 
     pub fn encode(&self) -> String {
-        let follows = self.follows.into_iter().flat_map(|it| [it.number, it.hash]);
-        encode(&self.value, self.unix_nanos.into_iter().chain(follows))
+        encode(&self.value, self.numbers())
+    }
+
+    fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.unix_nanos.into_iter().chain(self.follows.into_iter().flat_map(|it| [it.number, it.hash]))
     }
 
     /// Its number. A copy of it follows as white space, which 0.4.0 passes over.
     pub fn encode_head(&self) -> String {
-        let (number, text) = (format!("{}\n", self.number), self.encode());
+        let (number, value) = (format!("{}\n", self.number), self.value.encode());
         let words =
-            text.as_bytes().chunks(8).map(|it| it.iter().fold(0, |word, &it| word << 8 | u64::from(it)));
-        let copy = encode_numbers([hash(&text)].into_iter().chain(words));
+            value.as_bytes().chunks(8).map(|it| it.iter().fold(0, |word, &it| word << 8 | u64::from(it)));
+        let start = [self.id().hash, words.len() as u64];
+        let copy = encode_numbers(start.into_iter().chain(words).chain(self.numbers()));
         let head = if number.len() + copy.len() > V::MAX_FILE_BYTES { number } else { number + &copy };
         format!("{head:\n<HEAD_BYTES$}")
     }
@@ -72,10 +76,15 @@ impl<V: Value> Move<V> {
 /// A copy that is damaged or cut short is none.
 pub fn decode_head<V: Value>(text: &str) -> Result<(u64, Option<Move<V>>), String> {
     let number = text.trim().parse::<u32>().map_err(|it| it.to_string())?.into();
-    let words = decode_numbers(text.lines().skip(1));
-    let bytes = words.iter().skip(1).flat_map(|it| it.to_be_bytes()).filter(|&it| it != 0);
-    let copy = String::from_utf8(bytes.collect()).ok().filter(|it| words.first() == Some(&hash(it)));
-    Ok((number, copy.and_then(|it| Move::decode(&it, number).ok())))
+    let numbers = decode_numbers(text.lines().skip(1));
+    let copy = || {
+        let ([check, count], rest) = numbers.split_first_chunk()?;
+        let (words, numbers) = rest.split_at_checked(*count as usize)?;
+        let value = words.iter().flat_map(|it| it.to_be_bytes()).filter(|&it| it != 0).collect();
+        let text = format!("{}\n{}", String::from_utf8(value).ok()?, encode_numbers(numbers.iter().copied()));
+        Move::decode(&text, number).ok().filter(|it| it.id().hash == *check)
+    };
+    Ok((number, copy()))
 }
 
 pub fn encode(value: &impl Value, numbers: impl IntoIterator<Item = u64>) -> String {
@@ -117,6 +126,7 @@ proptest::proptest! {
         assert_eq!(Move::decode(&step.encode(), number), Ok(step));
         let step = Move { number, value: vec![ModelRef { name: "m".into(), digest }; names], unix_nanos, follows };
         assert_eq!(step.encode().split_whitespace().count(), names);
+        assert_eq!(decode_head(&step.encode_head()), Ok((number, Some(step.clone()))));
         assert_eq!(Move::decode(&step.encode(), number), Ok(step));
     }
 }
