@@ -313,6 +313,20 @@ def test_a_download_that_begins_whole_goes_on_in_ranges(hub: Hub, cluster: Clust
     assert load(cluster.add_agent(), ref) == files
 
 
+@pytest.mark.parametrize("times", [1, 99])
+def test_a_download_in_ranges_takes_a_whole_answer_too(hub: Hub, cluster: Cluster, times: int) -> None:
+    files, misses = {"weights.bin": os.urandom(17 << 20)}, iter(range(times))
+    hub.push("org/llama", files)
+
+    def deliver(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        is_miss = f"={8 << 20}-" in exchange.headers.get("Range", "") and next(misses, None) is not None
+        return (200, {}, files["weights.bin"]) if is_miss else hub.deliver(exchange)
+
+    with Server(deliver) as hub.cdn:
+        ref = cluster.index("hf://org/llama", "--upload")
+    assert load(cluster.add_agent(), ref) == files
+
+
 def test_a_repository_whose_description_takes_many_megabytes_is_listed(hub: Hub, cluster: Cluster) -> None:
     files, cards = checkpoint(), {"cardData": "x" * (26 << 20)}
     hub.push("org/llama", files)

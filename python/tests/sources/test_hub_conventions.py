@@ -9,6 +9,7 @@ import pytest
 from checks import BAD_REQUEST, DENIED, NO_SUCH_VERSION, checkpoint
 from conftest import Cluster, require
 from hub import Hub
+from server import Exchange, Server
 from test_first_run import FINGERPRINT, PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
 from test_first_run import machine as machine
 from test_hub import hub as hub
@@ -48,6 +49,29 @@ def test_what_a_purge_has_taken_is_fetched_again_once(hub: Hub, machine: Machine
     assert {*map(output_of, runs)} == {fingerprint(files)}
     due = sum(len(it) for name, it in files.items() if lost in ("*", f"*/{name}"))
     assert due <= sent(hub) - before <= due + PROBE_BYTES
+
+
+@pytest.mark.parametrize("case", ["by its version", "with its manifest", "in an outage"])
+def test_what_a_purge_has_taken_is_fetched_again_however_it_is_asked_for(
+    hub: Hub, machine: Machine, case: str
+) -> None:
+    hub.push("org/llama", files := checkpoint() | {"large.bin": os.urandom(9 << 20)})
+    machine.run(URL, "--job=0", "--", "true")
+    hub.push("org/llama", checkpoint())
+    next(machine.store.glob("chainload-uploads/org/llama/*/model.safetensors")).unlink()
+    (manifest,) = machine.store.glob(".chainload/manifests/*")
+    if "manifest" in case:
+        manifest.unlink()
+    # A short job gives up after its seventh try, and each asks twice.
+    failures = iter(range(14 if "outage" in case else 0))
+
+    def deliver(exchange: Exchange) -> object:
+        return hub.deliver(exchange) if next(failures, None) is None else (500, {}, b"")
+
+    name = f"org/llama@{manifest.name}" if "version" in case else URL
+    with Server(deliver) as hub.cdn:
+        assert machine.run(name, "--job=1", "--", *FINGERPRINT) == fingerprint(files)
+    assert next(failures, None) is None
 
 
 def test_a_name_in_other_letters_is_not_downloaded_again(hub: Hub, machine: Machine) -> None:

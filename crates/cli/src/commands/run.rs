@@ -180,8 +180,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             node.follow(progress);
         };
         let options = LoadOptions { timeout: time_left(), ..options.clone() };
-        let copied = versions.iter().zip(&commits).zip(&models).filter_map(|((version, commit), model)| {
-            Some((model, format!("hf://{}@{}", first_use::hub_name(&version.model)?.0, commit.as_ref()?)))
+        let copied = versions.iter().zip(&commits).zip(&models).map(|((version, commit), model)| {
+            let found = first_use::hub_name(&version.model).zip(commit.as_ref());
+            (model, found.map(|((repo, _), commit)| format!("hf://{repo}@{commit}")))
         });
         match client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not)
         {

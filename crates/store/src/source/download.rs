@@ -1,6 +1,6 @@
 //! Reads a source's blobs from end to end, for a copy in the store. That needs no `Range`, and allows any compression.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use reqwest::StatusCode;
 use tokio::sync::mpsc::Sender;
 
@@ -56,37 +56,49 @@ impl Sources {
     ) -> Result<(), StoreError> {
         let Download { path, size, .. } = blob;
         let (place, sent) = (self.place(path)?, std::cell::Cell::new(0));
-        // A server that ignores `Range` sends everything, and may do so again after each failure.
-        let take_if_whole = || async {
-            let mut answer = self.open_in_time(path, &place, "bytes=0-0").await?;
-            let (is_whole, mut seen) = (answer.status() != StatusCode::PARTIAL_CONTENT, 0);
-            while is_whole && let Some(piece) = web::next_piece(path, &mut answer).await? {
+        // A server that ignores `Range` sends everything, and may do so for any request.
+        let take_in_one = async |is_probe: bool| {
+            let range =
+                if is_probe { "bytes=0-0".into() } else { format!("bytes={}-{}", sent.get(), size - 1) };
+            let mut answer = self.open_in_time(path, &place, &range).await?;
+            let mut seen = match answer.status() {
+                StatusCode::PARTIAL_CONTENT if is_probe => return Ok(false),
+                StatusCode::PARTIAL_CONTENT => sent.get(),
+                _ => 0,
+            };
+            while let Some(piece) = web::next_piece(path, &mut answer).await? {
                 let new = &piece[(sent.get() - seen).min(piece.len() as u64) as usize..];
                 seen += piece.len() as u64;
                 if seen > *size {
                     return Err(StoreError::damaged(path, "it is longer than the source says"));
                 }
                 sent.set(sent.get().max(seen));
-                if pieces.send(new.to_vec()).await.is_err() {
+                if pieces.send(new.to_vec()).await.is_err() || seen == *size && !is_probe {
                     return Ok(true);
                 }
             }
-            if is_whole && seen < *size {
-                Err(web::unavailable(path, "the answer ended early"))
-            } else {
-                Ok(is_whole)
-            }
+            if seen < *size { Err(web::unavailable(path, "the answer ended early")) } else { Ok(true) }
         };
-        if *size == 0 || retrying(take_if_whole).await? {
+        if *size == 0 || retrying(|| take_in_one(true)).await? {
             return Ok(());
         }
         let read =
             |start| retrying(move || self.read_to_vec(path, start, SPAN_BYTES.min(size - start) as u32));
         let mut spans =
             stream::iter((sent.get()..*size).step_by(SPAN_BYTES as usize)).map(read).buffered(width);
-        while let Some(span) = spans.try_next().await?
-            && pieces.send(span).await.is_ok()
-        {}
+        while let Some(span) = spans.next().await {
+            let span = match span {
+                Err(StoreError::Invalid(_)) => {
+                    drop(spans);
+                    return retrying(|| take_in_one(false)).await.map(drop);
+                }
+                span => span?,
+            };
+            sent.set(sent.get() + span.len() as u64);
+            if pieces.send(span).await.is_err() {
+                break;
+            }
+        }
         Ok(())
     }
 }

@@ -172,7 +172,7 @@ impl Revision {
         }
     }
 
-    fn is_commit(&self) -> bool {
+    pub fn is_commit(&self) -> bool {
         is_hex(&self.name, COMMIT_DIGITS)
     }
 

@@ -8,8 +8,11 @@ use tokio::sync::mpsc;
 use super::{
     Claimed,
     download::{Content, Download},
+    hub::Revision,
 };
-use crate::{Selection, Store, StoreError, backend::Backend, blocking, layout::is_upload, retry::retrying};
+use crate::{
+    Job, Selection, Store, StoreError, backend::Backend, blocking, layout::is_upload, retry::retrying,
+};
 
 /// Requests under way for a file.
 const WIDTH: usize = 16;
@@ -17,13 +20,19 @@ const WIDTH: usize = 16;
 const DRAFT_ENDING: &str = "chainload-draft";
 
 impl Store {
-    /// `commit` is the URL that `model` was copied from. Of several who ask together, one fetches.
+    /// `commit` is the URL that `model` was copied from, if the caller knows it. Of several who ask together, one fetches.
     pub async fn refetch(
         &self,
-        commit: &str,
+        commit: Option<String>,
         model: &ModelRef,
         on_wait: impl FnMut(),
     ) -> Result<(), StoreError> {
+        let urls = match commit {
+            Some(commit) => vec![commit],
+            None => self.urls().await?.remove(model).unwrap_or_default(),
+        };
+        let is_commit = |url: &&String| url.parse::<Revision>().is_ok_and(|it| it.is_commit());
+        let Some(commit) = urls.iter().find(is_commit) else { return Ok(()) };
         // Nothing is ever published under this name, so its claim only gives turns.
         let Claimed::Ours(claim) = self.claim_url(&format!("{commit}:lost"), &model.name, on_wait).await?
         else {
@@ -48,12 +57,14 @@ impl Store {
         if lost.is_empty() {
             return Ok(());
         }
-        for blob in self.sources.downloads(commit, &Selection::default()).await?.1 {
+        // All the rest of the version waits for them, however small they are.
+        let job = Job::of(manifest.total_bytes());
+        for blob in job.run(self.sources.downloads(commit, &Selection::default())).await?.1 {
             if let Content::File(name) = &blob.content
                 && lost.iter().any(|it| it.path == *name)
             {
                 tracing::info!("fetching {name} again, since the copy in the store has lost it");
-                self.fetch_to(&place(name), blob).await?;
+                job.run(self.fetch_to(&place(name), blob)).await?;
             }
         }
         Ok(())

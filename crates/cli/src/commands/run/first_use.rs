@@ -106,9 +106,21 @@ pub fn publish(
     }
 }
 
-/// For the files that our copy of this commit has lost.
-pub fn refetch(commit: &str, model: &ModelRef, store: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
-    download(commit, &["_refetch", commit, &model.to_string()], store, timeout)
+/// For the files that our copy of a commit has lost.
+pub fn refetch(
+    commit: Option<&str>,
+    model: &ModelRef,
+    store: &str,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let exact = model.to_string();
+    let words = Vec::from_iter(["_refetch", &exact].into_iter().chain(commit));
+    download(commit.unwrap_or(&exact), &words, store, timeout)
+}
+
+/// For a copy that has lost its manifest.
+pub fn publish_again(commit: &str, name: &str, store: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
+    download(commit, &["publish", commit, "--upload", &format!("--name={name}")], store, timeout)
 }
 
 /// `words` are those of the subcommand that does it.

@@ -52,6 +52,7 @@ pub struct Node {
     is_own_store: bool,
     own_agent: Option<OwnAgent>,
     has_refetched: bool,
+    has_republished: bool,
     has_rejoined: bool,
 }
 
@@ -78,6 +79,7 @@ impl Node {
                 is_own_store: false,
                 own_agent: None,
                 has_refetched: false,
+                has_republished: false,
                 has_rejoined: false,
             });
         }
@@ -92,6 +94,7 @@ impl Node {
             is_own_store,
             own_agent: Some(agent),
             has_refetched: false,
+            has_republished: false,
             has_rejoined: false,
         })
     }
@@ -152,7 +155,7 @@ impl Node {
     pub fn mend<'a>(
         &mut self,
         error: Error,
-        commits: impl Iterator<Item = (&'a ModelRef, String)>,
+        mut commits: impl Iterator<Item = (&'a ModelRef, Option<String>)>,
         time_left: impl Fn() -> Option<Duration>,
         label: &str,
     ) -> anyhow::Result<()> {
@@ -167,7 +170,15 @@ impl Node {
         match kind {
             Some(RefusalKind::BadSource) if self.is_own_store && !self.has_refetched => {
                 self.has_refetched = true;
-                commits.into_iter().try_for_each(|(model, url)| first_use::refetch(&url, model, &agent.store, time_left()))
+                commits.try_for_each(|(model, url)| first_use::refetch(url.as_deref(), model, &agent.store, time_left()))
+            }
+            Some(RefusalKind::UnknownVersion | RefusalKind::BadManifest) if self.is_own_store && !self.has_republished => {
+                self.has_republished = true;
+                let is_meant = |model: &ModelRef| error.to_string().contains(&model.short());
+                let Some((model, Some(url))) = commits.find(|it| is_meant(it.0)) else {
+                    return Err(explain(error, label));
+                };
+                first_use::publish_again(&url, &model.name, &agent.store, time_left())
             }
             Some(RefusalKind::TooLarge) => Err(explain(error, label).context(
                 "the model must fit in /dev/shm (in Docker, see --shm-size), and in half of the memory unless CHAINLOAD_RAM_SIZE allows more",
