@@ -194,7 +194,9 @@ impl Orders {
         let (copies, pins) = (cache.versions().into_iter(), cache.operators_pins());
         let copies = HashMap::<_, _>::from_iter(copies.map(|it| (it.model.digest, it)));
         let held = BTreeMap::from_iter(copies.iter().map(|(digest, it)| {
-            (*digest, Held { model: it.model.clone(), is_pinned: pins.contains(digest) })
+            let has_failed = self.last_try(Action::Evict, &it.model).is_some_and(|it| !it.is_over);
+            let can_go = !it.leased && !it.pinned && !it.loading && !has_failed;
+            (*digest, Held { model: it.model.clone(), is_pinned: pins.contains(digest), can_go })
         }));
         let duties = match trouble {
             None => self.marks.change(|it| {

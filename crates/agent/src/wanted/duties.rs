@@ -31,6 +31,8 @@ pub struct Held {
     pub model: ModelRef,
     /// By more than a declaration.
     pub is_pinned: bool,
+    /// Nothing is known to hold up its eviction.
+    pub can_go: bool,
 }
 
 /// To be done in this order.
@@ -144,18 +146,21 @@ impl Obeyed {
             if (if is_back { since } else { reviewed }).is_some_and(|it| it < forgotten) {
                 done.missed = done.missed.max(forgotten);
             }
-            let numbers = rollouts.iter().filter(|it| it.model.digest == digest).map(|it| it.number);
-            let rollout = numbers.max().unwrap_or(0);
+            let its_rollouts =
+                Vec::from_iter(rollouts.iter().copied().filter(|it| it.model.digest == digest));
             // An eviction that this record lacks may have been a drill's.
             let last = orders.iter().rfind(|it| it.verb == Verb::Evict).map_or(0, |it| it.number);
-            let (pin, eviction) = done.replay(orders, held, rollout, me, wanted);
+            let (pin, eviction) = done.replay(orders, held, &its_rollouts, me, wanted);
             ended_below
                 .insert(digest, eviction.as_ref().map_or(0, |it| it.number).max(done.evicted).min(last));
             duties.pins.extend(pin);
             duties.evictions.extend(eviction.filter(|_| done.unsettled.is_none()));
         }
         duties.evictions.sort_by_key(|it| std::cmp::Reverse(it.number));
-        for rollout in rollouts {
+        let waits = |it: &Rollout| {
+            duties.evictions.iter().any(|due| due.model.digest == it.model.digest && due.number < it.number)
+        };
+        for rollout in Vec::from_iter(rollouts.into_iter().filter(|it| !waits(it))) {
             let is_ended = ended_below.get(&rollout.model.digest).is_some_and(|it| rollout.number < *it);
             let is_ended = is_ended
                 || self
@@ -331,12 +336,12 @@ impl Obeyed {
 }
 
 impl Done {
-    /// Takes one version's orders, oldest first, and the number of its last rollout. Gives what is due for its pin and its copy.
+    /// Takes one version's orders, oldest first, and its rollouts. Gives what is due for its pin and its copy.
     fn replay(
         &mut self,
         orders: Vec<&Order>,
         held: Option<&Held>,
-        rollout: u64,
+        rollouts: &[&Rollout],
         me: &Node,
         wanted: &Wanted,
     ) -> (Option<Duty>, Option<Duty>) {
@@ -346,7 +351,7 @@ impl Done {
         let missed = [
             (Verb::Unpin, self.missed, lacks_pin),
             (Verb::Unpin, self.unpin, lacks(self.unpin)),
-            (Verb::Evict, self.missed, lacks(self.missed) && rollout == 0),
+            (Verb::Evict, self.missed, lacks(self.missed) && rollouts.is_empty()),
         ];
         let missed = Vec::from_iter(missed.into_iter().filter(|it| it.2).filter_map(|(verb, number, _)| {
             Some(Order::new(verb, &held?.model, &Targets::default(), number))
@@ -377,6 +382,10 @@ impl Done {
                 }
             }
         }
+        // A part's rollout wants less than the eviction takes, and so comes after it if it can.
+        let can_go = me.trusts_the_record && held.is_some_and(|it| it.can_go);
+        let overtaking = rollouts.iter().filter(|it| it.only.is_empty() || !can_go);
+        let rollout = overtaking.map(|it| it.number).max().unwrap_or(0);
         // One that was overtaken must not come back when the later pin or rollout ends.
         eviction.take_if(|it| is_pinned || it.number < rollout).inspect(|it| self.conclude(it.number, false));
         self.missed = eviction.as_ref().map_or(0, |it| it.number);

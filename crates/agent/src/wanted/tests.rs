@@ -133,8 +133,16 @@ impl Machine {
     }
 
     pub fn review(&mut self, record: &Record) -> Duties {
-        let held =
-            |it: &u8| (model(*it).digest, Held { model: model(*it), is_pinned: self.pinned.contains(it) });
+        let held = |it: &u8| {
+            (
+                model(*it).digest,
+                Held {
+                    model: model(*it),
+                    is_pinned: self.pinned.contains(it),
+                    can_go: !self.leased.contains(it),
+                },
+            )
+        };
         let held = self.cached.union(&self.pinned).map(held).collect();
         self.obeyed.review(
             self.fleet,
@@ -291,6 +299,24 @@ fn a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_
     node.catch_up(&mut alone, None);
     node.join(0, &mut record);
     assert_eq!((node.cached, node.pinned), ([pinned, loaded, idle].into(), [pinned].into()));
+}
+
+#[test]
+fn a_later_rollout_of_a_part_waits_for_a_missed_eviction_unless_that_cannot_be_obeyed_now() {
+    for is_leased in [false, true] {
+        let mut record = Record::default();
+        let mut node = Machine::with([0], &mut record);
+        node.leased.extend(is_leased.then_some(0));
+        record.order(Verb::Evict, 0, 0);
+        record.edit(|it| {
+            _ = start(it, &Rollout { only: vec!["c".into()], ..rollout(0, 0) }, Duration::MAX, true)
+        });
+        let first = node.review(&record);
+        assert_eq!([first.evictions.len(), first.rollouts.len()], if is_leased { [0, 1] } else { [1, 0] });
+        node.catch_up(&mut record, None);
+        let last = node.review(&record);
+        assert!(last.evictions.is_empty() && matches!(last.rollouts[..], [(_, false)]));
+    }
 }
 
 #[test]
