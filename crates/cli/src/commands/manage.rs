@@ -127,7 +127,11 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
     // A node that is named is insisted on.
     let absent = report.absent.iter().filter(|it| !targets.nodes.contains(&it.node));
     if let Some(names) = targets.unmatched(report.outcomes.iter().map(|(member, _)| member).chain(absent)) {
-        bail!("the fleet has no {names} that is running; check the name");
+        let is_named = |node| targets.nodes.contains(node);
+        let will_obey = report.is_recorded && report.absent.iter().any(|it| is_named(&it.node));
+        let advice =
+            if will_obey { "the command is recorded, and is obeyed on return" } else { "check the name" };
+        bail!("the fleet has no {names} that is running; {advice}");
     }
     let missed = if report.is_recorded || action == Action::EvictDryRun { 0 } else { report.absent.len() };
     let outcomes = report.outcomes.iter().map(|(_, outcome)| outcome);

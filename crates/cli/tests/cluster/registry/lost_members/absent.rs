@@ -399,12 +399,14 @@ fn a_pin_for_a_domain_that_is_wholly_absent_is_obeyed_on_its_return() -> Result<
 }
 
 #[test]
-fn a_prefetch_does_not_take_a_stopped_node_for_a_mistyped_one() -> Result<()> {
+fn a_command_does_not_take_a_stopped_node_for_a_mistyped_one() -> Result<()> {
     let cluster = start_joined(with_etcd(&[2]))?;
     let model = held_by(&cluster, &[0])?;
     stop(&cluster, 1)?;
-    let (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--nodes=node-0-1"])?;
-    assert!(code == 1 && !said.contains("check the name"), "{said}");
+    for command in ["pin", "prefetch"] {
+        let (code, said) = outcome(&cluster, 0, &[command, &model.reference, "--nodes=node-0-1"])?;
+        assert!(code == 1 && !said.contains("check the name"), "{said}");
+    }
     Ok(())
 }
 
