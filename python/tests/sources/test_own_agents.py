@@ -59,6 +59,16 @@ def test_an_agent_whose_store_was_replaced_gives_way(hub: Hub, machine: Machine)
     output_of(first)
 
 
+@pytest.mark.parametrize("is_in_use", [False, True])
+def test_an_idle_agent_gives_its_memory_to_a_job(hub: Hub, machine: Machine, is_in_use: bool) -> None:
+    hub.push("org/llama", files := checkpoint(20_000_000))
+    job = f'"$1" run {URL} --job=1 -- true; echo $?'
+    script = f"""mount -t tmpfs -o size={size(files) * 3 // 2} small /dev/shm
+        "$@" sh -c '{f"{job}; test -e {{}}/config.json" if is_in_use else "true"}' - "$1" || exit
+        {"" if is_in_use else job}"""
+    assert machine.run(URL, "--", launcher=container(script)) == ("1" if is_in_use else "0")
+
+
 def test_a_task_in_another_container_stops_the_agent_and_nobody_else(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
     first = machine.start(URL, "--job=1", "--", *SERVE, launcher=container('"$@"; echo ended; sleep 100'))

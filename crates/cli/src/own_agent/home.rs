@@ -63,6 +63,11 @@ impl Home {
         }
     }
 
+    /// Each counts all of shared memory as its own, so those that are only being kept warm give way when that is full.
+    pub fn end_all_unused() {
+        Self::all().filter(Self::is_ours).for_each(|it| it.end_if_unused());
+    }
+
     pub fn socket(&self) -> PathBuf {
         self.0.join("agent.sock")
     }
@@ -96,9 +101,14 @@ impl Home {
 
     /// Keeps every `run` out for as long as it is held. Only for a folder of this user's, and no link to one.
     pub fn take_if_unused(&self) -> Option<File> {
-        let found = self.0.symlink_metadata().ok()?;
-        let is_ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
-        is_ours.then(|| File::open(&self.0).ok())?.filter(|lock| lock.try_lock().is_ok() && !is_deleted(lock))
+        let lock = self.is_ours().then(|| File::open(&self.0).ok())?;
+        lock.filter(|lock| lock.try_lock().is_ok() && !is_deleted(lock))
+    }
+
+    fn is_ours(&self) -> bool {
+        self.0
+            .symlink_metadata()
+            .is_ok_and(|it| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw())
     }
 
     /// Stops the agent and deletes the folder, unless another `run` needs them.

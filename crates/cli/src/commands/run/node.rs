@@ -10,6 +10,7 @@ use std::{
 use chainload_client::{
     AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, Refusal, RefusalKind, Stage,
 };
+use nix::errno::Errno;
 
 use super::{
     first_use,
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     bounded::within,
     exit, output,
-    own_agent::{OwnAgent, minder::Minder, own_store},
+    own_agent::{OwnAgent, home::Home, minder::Minder, own_store},
     progress::Meter,
     units,
 };
@@ -163,8 +164,11 @@ impl Node {
         let (Some(agent), false) = (&mut self.own_agent, matches!(error, Error::TimedOut { .. })) else {
             return Err(explain(error, label));
         };
-        // A smaller one may have taken its place, or a logout have deleted its tier.
+        // A smaller one may have taken its place, a logout have deleted its tier, or an idle one have the memory.
         if kind != Some(RefusalKind::BadSource) && !std::mem::replace(&mut self.has_rejoined, true) {
+            if error.to_string().contains(Errno::ENOSPC.desc()) {
+                within(time_left(), Home::end_all_unused);
+            }
             return join(agent, &time_left, &mut Meter::new(label));
         }
         match kind {
