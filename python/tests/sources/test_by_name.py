@@ -1,5 +1,6 @@
 """Code under `run hf://…` that loads the model by its name. ../hub_clients has the libraries that do so."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -9,7 +10,7 @@ from typing import Any
 
 import pytest
 from checks import checkpoint, read_folder, size
-from conftest import BINARY, Cluster, require
+from conftest import BINARY, Cluster, known_bug, require
 from hub import Hub
 from test_first_run import PROBE_BYTES, URL, Machine, fingerprint, output_of, sent
 from test_first_run import machine as machine
@@ -252,6 +253,21 @@ def test_a_file_that_our_copy_lacks_goes_to_the_users_cache_by_itself(hub: Hub, 
     offline = by_name("print(hf_hub_download('org/llama', 'config.json', local_files_only=True))")
     theirs = Path(subprocess.check_output(offline, text=True)).parent
     assert read_folder(theirs) | {"model.safetensors": files["model.safetensors"]} == files
+
+
+@pytest.mark.parametrize("patterns", [["original/*"], ["config.json", "original/*"]])
+def test_a_file_that_our_copy_lacks_is_missed_aloud_while_the_hub_fails(
+    hub: Hub, machine: Machine, patterns: list[str]
+) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true", CHAINLOAD_EXCLUDE="original")
+    hub.branches.clear()
+    machine.python("snapshot_download('org/llama', allow_patterns=['*.json', '*.gguf'])")
+    machine.python("snapshot_download('org/llama', allow_patterns='*.gguf', local_files_only=True)")
+    run = machine.start(URL, "--", *by_name(f"snapshot_download('org/llama', allow_patterns={patterns})"))
+    errors = run.communicate()[1]
+    with known_bug("E400", "it succeeded") if len(patterns) > 1 else contextlib.nullcontext():
+        assert "RepositoryNotFoundError" in errors, "it succeeded"
 
 
 def test_the_users_branch_never_names_a_commit_that_only_we_have(hub: Hub, machine: Machine) -> None:

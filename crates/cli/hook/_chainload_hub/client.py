@@ -17,7 +17,7 @@ from importlib import import_module
 from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
-from .copies import Copy, copies_of
+from .copies import Copy, copies_of, files_in
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -127,8 +127,13 @@ def hf_hub_download(call: Call) -> Callable[[], Any]:
 
 def snapshot_download(call: Call) -> Callable[[], Any]:
     answer, copy = call.ask_about_repository(), call.copy()
-    names = [] if answer is None else [it.rfilename for it in answer.siblings]
-    wanted = client("utils").filter_repo_objects(names, **call.among("allow_patterns", "ignore_patterns"))
+    names = files_in(copy.ours) if answer is None else [it.rfilename for it in answer.siblings]
+    patterns = call.among("allow_patterns", "ignore_patterns")
+    wanted = list(client("utils").filter_repo_objects(names, **patterns))
+    is_offline = call.given.get("local_files_only") or client("constants").HF_HUB_OFFLINE
+    if answer is None and not wanted and not is_offline:
+        # Only the hub could say that the commit has no such files either.
+        return lambda: call.pass_on(copy)
     lacking = [glob.escape(it) for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
 
