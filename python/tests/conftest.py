@@ -169,10 +169,16 @@ def make_mutable(path):
 
 @pytest.fixture
 def gates():
-    """For a test whose agents must be able to mount a gate."""
+    """For a test whose agents must be able to mount a gate. A bystander must come to no harm."""
     require("root", os.geteuid() == 0)
     require("fuse", os.access("/dev/fuse", os.W_OK))
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    bystander = subprocess.Popen(["sleep", "infinity"], start_new_session=True)
+    yield
+    harm = os.waitid(os.P_PID, bystander.pid, os.WEXITED | os.WSTOPPED | os.WCONTINUED | os.WNOHANG)
+    bystander.kill()
+    bystander.wait()
+    assert harm is None, "a bystander was stopped or killed"
 
 
 @pytest.fixture

@@ -258,7 +258,7 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
     assert reader.stdout.readline() == "\n"
     if is_whole:
         held.release_all()
-        [fifo] = cluster.dir.glob("*/ram/chainload-ram/*/gate-alive")
+        [fifo] = cluster.dir.glob("*/ram/chainload-ram/*.*/gate-alive")
         wait_until(lambda: os.access(fifo, os.X_OK))
         with pytest.raises(subprocess.TimeoutExpired):
             reader.wait(0.5)
