@@ -2,10 +2,13 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conftest import Cluster
 from held_store import HeldStore
+
+from chainload._early.watcher import _may_be_in_fuse
 
 SHARD = "w.safetensors"
 ENGINE = """
@@ -62,3 +65,15 @@ def test_the_gate_knows_a_waiter_that_has_another_id_in_its_container(
     (cluster.store / "late" / SHARD).write_bytes(b"LATE")
     held.release(SHARD)
     assert "that will not come" in engine.communicate(timeout=90)[1] and engine.returncode
+
+
+@pytest.mark.parametrize(
+    ("place", "state", "may_be"),
+    [("request_wait_answer", "S", True), ("0", "S", True), ("0", "R", False), ("do_select", "S", False)],
+)
+def test_a_sleeping_thread_may_be_in_a_gate_unless_the_kernel_names_another_place(
+    tmp_path: Path, place: str, state: str, may_be: bool
+) -> None:
+    (tmp_path / "wchan").write_text(place)
+    (tmp_path / "stat").write_text(f"7 (a) S) {state} 1")
+    assert _may_be_in_fuse(tmp_path) == may_be

@@ -310,17 +310,23 @@ fn ask_within<T: Send + 'static>(limit: Duration, call: impl FnOnce() -> T + Sen
     })
 }
 
-/// Whether a thread of this process, or of one that it has started, waits in a file system such as the gate.
+/// Whether a thread of this process, or of one that it has started, may wait in a file system such as the gate.
 pub(crate) fn has_a_waiter() -> bool {
     any_waiter(|_| true)
 }
 
 fn any_waiter(holds: impl Fn(&Path) -> bool) -> bool {
-    let is_in_fuse = |place: String| {
-        place == "request_wait_answer" || place.contains("fuse") && !place.contains("fuse_dev")
-    };
-    let waits = |thread: &Path| fs::read_to_string(thread.join("wchan")).is_ok_and(is_in_fuse);
-    any_from(Path::new("/proc/self"), &|process| threads(process).any(|it| waits(&it) && holds(&it)))
+    any_from(Path::new("/proc/self"), &|process| threads(process).any(|it| may_be_in_fuse(&it) && holds(&it)))
+}
+
+/// Some kernels, such as Debian's 5.10, do not name the place where a thread sleeps.
+fn may_be_in_fuse(thread: &Path) -> bool {
+    let read = |name| String::from_utf8_lossy(&fs::read(thread.join(name)).unwrap_or_default()).into_owned();
+    let place = read("wchan");
+    if place.bytes().all(|it| it.is_ascii_digit()) {
+        return read("stat").rsplit_once(") ").is_some_and(|it| it.1.starts_with(['S', 'D']));
+    }
+    place == "request_wait_answer" || place.contains("fuse") && !place.contains("fuse_dev")
 }
 
 /// Whether it holds for a process, or for one that it has started.
@@ -333,4 +339,16 @@ fn any_from(process: &Path, holds: &dyn Fn(&Path) -> bool) -> bool {
 
 fn threads(process: &Path) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(process.join("task")).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+#[test]
+fn a_sleeping_thread_may_be_in_a_gate_unless_the_kernel_names_another_place() {
+    let thread = tempfile::tempdir().unwrap();
+    let cases = [("request_wait_answer", 'S'), ("0", 'S'), ("0", 'D'), ("0", 'R'), ("do_select", 'S')];
+    let verdicts = cases.map(|(place, state)| {
+        fs::write(thread.path().join("wchan"), place).unwrap();
+        fs::write(thread.path().join("stat"), format!("7 (a) S) {state} 1")).unwrap();
+        may_be_in_fuse(thread.path())
+    });
+    assert_eq!(verdicts, [true, true, true, false, false]);
 }

@@ -182,9 +182,8 @@ def _await_failure(readers: _Readers, version: Version, failures: list[Error]) -
 
     def is_waiting() -> bool:
         time.sleep(LOOK_SECONDS)
-        # Some kernels do not tell where a thread waits.
-        suspects = _threads_in_fuse if os.path.exists("/proc/self/wchan") else _threads
-        return any(may_wait_in(version._folder, it) for pid in readers.all() for it in suspects(pid))
+        threads = (it for pid in readers.all() for it in _threads(pid))
+        return any(may_wait_in(version._folder, it) for it in threads if _may_be_in_fuse(it))
 
     was_stuck = False
     while True:
@@ -203,9 +202,11 @@ def _family(pid: int) -> list[int]:
     return [pid, *(it for child in children if child != os.getpid() for it in _family(child))]
 
 
-def _threads_in_fuse(pid: int) -> list[Path]:
-    places = ((it, _read(it / "wchan")) for it in _threads(pid))
-    return [it for it, place in places if place == "request_wait_answer" or "fuse" in place]
+def _may_be_in_fuse(thread: Path) -> bool:
+    """Some kernels, such as Debian's 5.10, do not name the place where a thread sleeps."""
+    if (place := _read(thread / "wchan")).strip("0123456789"):
+        return place == "request_wait_answer" or "fuse" in place
+    return _read(thread / "stat").rpartition(") ")[2].startswith(("S", "D"))
 
 
 def _threads(pid: int) -> list[Path]:
@@ -216,5 +217,5 @@ def _threads(pid: int) -> list[Path]:
 
 def _read(file: Path) -> str:
     with suppress(OSError):
-        return file.read_text()
+        return file.read_text(errors="replace")
     return ""
