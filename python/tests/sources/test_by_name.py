@@ -17,7 +17,6 @@ from test_first_run import machine as machine
 from test_hub import hub as hub
 
 WEIGHTS = "import os; print(os.path.realpath(hf_hub_download('org/llama', 'model.safetensors')))"
-PAUSE = "print(); open(0).read()"
 
 
 def by_name(code: str) -> list[str]:
@@ -171,44 +170,49 @@ open(f"{folder}/other")"""
         assert all(it.exists() for it in machine.cache.rglob("*"))
 
 
-def saving(text: str, before: str = "", after: str = "") -> list[str]:
-    return by_name(f"""import os
-path = snapshot_download("org/llama") + "/merged"
-{before}
-open(path + ".tmp", "w").write("{text}")
-os.replace(path + ".tmp", path)
-{after}""")
+def in_the_snapshot(machine: Machine, script: str) -> None:
+    code = f"import os; os.chdir(snapshot_download('org/llama')); assert not os.system({script!r})"
+    machine.python(code)
 
 
-@pytest.mark.parametrize("is_on_another_disk", [False, True])
-def test_a_second_save_replaces_the_first(
-    hub: Hub, machine: Machine, cluster: Cluster, is_on_another_disk: bool
-) -> None:
-    hub.push("org/llama", files := checkpoint())
-    cache = {"HF_HUB_CACHE": str(cluster.dir if is_on_another_disk else machine.cache)}
-    for text in "first", "second":
-        machine.run(URL, "--", *saving(text), **cache)
-    assert snapshot(machine, **cache) == files | {"merged": b"second"}
-
-
-@pytest.mark.parametrize("is_last", [False, True])
-def test_the_later_save_stays_whichever_command_ends_last(hub: Hub, machine: Machine, is_last: bool) -> None:
+def test_a_second_save_replaces_the_first(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
-    slow = machine.start(URL, "--", *saving("slow", **{"before" if is_last else "after": PAUSE}))
-    assert slow.stdout and slow.stdout.readline()
-    machine.run(URL, "--", *saving("quick"))
-    output_of(slow)
-    assert snapshot(machine)["merged"] == (b"slow" if is_last else b"quick")
+    for text in "first", "second":
+        in_the_snapshot(machine, f"printf {text} >draft && mv draft merged")
+    found = snapshot(machine)["merged"]
+    with known_bug("E210", "the first save"):
+        assert found == b"second", "it reads the first save"
 
 
-def test_a_save_spares_a_file_that_the_command_was_never_shown(hub: Hub, machine: Machine) -> None:
+@pytest.mark.parametrize("was_saved", [False, True])
+def test_a_backup_of_the_users_file_keeps_its_bytes(hub: Hub, machine: Machine, was_saved: bool) -> None:
     commit = hub.push("org/llama", checkpoint())
-    run = machine.start(URL, "--", *saving("saved", before=PAUSE))
-    assert run.stdout and run.stdout.readline()
-    (theirs := machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
-    (theirs / "merged").write_text("own")
-    assert "File exists" in run.communicate()[1]
-    assert read_folder(theirs) == {"merged": b"own"}
+    if was_saved:
+        in_the_snapshot(machine, "printf own >notes")
+    else:
+        (theirs := machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
+        (theirs / "notes").write_text("own")
+    in_the_snapshot(machine, "mv notes ~/backup && printf new >notes")
+    assert (machine.home / "backup").read_text() == "own"
+
+
+def test_a_file_that_a_command_deletes_stays_deleted(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    for script in "printf saved >converted", "rm converted":
+        in_the_snapshot(machine, script)
+    found = snapshot(machine)
+    with known_bug("E402", "it is back"):
+        assert "converted" not in found, "it is back"
+
+
+def test_a_file_that_the_hub_has_called_absent_is_known_to_be(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    machine.python(
+        "import contextlib\nwith contextlib.suppress(Exception): hf_hub_download('org/llama', 'absent')"
+    )
+    found = machine.python("print(try_to_load_from_cache('org/llama', 'absent') is not None)")
+    with known_bug("E403", "it must ask again"):
+        assert found == "True", "it must ask again"
 
 
 def test_a_command_keeps_its_folder_whatever_else_ends(hub: Hub, machine: Machine) -> None:

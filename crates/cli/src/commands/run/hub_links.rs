@@ -1,17 +1,14 @@
 //! The folder in which the [hook](super::hub_hook) links to our copies for one command, and what becomes of it.
 //!
 //! Programs save files beside a model's. Without `run` those would be in the user's cache, so it gets them too. They stay
-//! where they were saved, and take the place only of what the command has saved over. Only the hook's own links are deleted.
+//! where they were saved, and nothing in that cache is replaced. Only the hook's own links are deleted.
 
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
-
-use chainload_paths::unguessable;
 
 use crate::{
     bounded::within,
@@ -40,10 +37,8 @@ impl Links {
         for copy in copies.iter().flat_map(|it| entries(it)).flatten() {
             let [ours, theirs] = ["ours", "theirs"].map(|it| copy.join(it));
             for snapshot in entries(&copy.join("snapshots")).into_iter().flatten() {
-                if let (Ok(ours), Ok(shown), Ok(theirs)) =
-                    (ours.read_link(), theirs.symlink_metadata(), theirs.read_link())
-                {
-                    settle(&snapshot, &ours, &theirs, changed(&shown), is_over);
+                if let (Ok(ours), Ok(theirs)) = (ours.read_link(), theirs.read_link()) {
+                    settle(&snapshot, &ours, &theirs, is_over);
                 }
             }
             if is_over {
@@ -60,17 +55,17 @@ impl Links {
     }
 }
 
-/// The three paths are the same place in each of the snapshots. The hook first listed theirs after `shown`.
-fn settle(path: &Path, ours: &Path, theirs: &Path, shown: Time, is_over: bool) {
+/// The three paths are the same place in each of the snapshots.
+fn settle(path: &Path, ours: &Path, theirs: &Path, is_over: bool) {
     if path.read_link().is_ok_and(|it| it == ours || it == theirs) {
         _ = is_over.then(|| fs::remove_file(path));
     } else if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
         for entry in entries(path).into_iter().flatten() {
             let name = entry.file_name().expect("it is an entry");
-            settle(&entry, &ours.join(name), &theirs.join(name), shown, is_over);
+            settle(&entry, &ours.join(name), &theirs.join(name), is_over);
         }
         _ = is_over.then(|| fs::remove_dir(path));
-    } else if let Err(error) = share(path, theirs, shown, is_over) {
+    } else if let Err(error) = share(path, theirs, is_over) {
         let (path, theirs) = (path.display(), theirs.display());
         output::note(format_args!(
             "warning: the command has saved {path}, which is not at {theirs} too: {error}"
@@ -78,33 +73,18 @@ fn settle(path: &Path, ours: &Path, theirs: &Path, shown: Time, is_over: bool) {
     }
 }
 
-fn share(saved: &Path, place: &Path, shown: Time, is_whole: bool) -> io::Result<()> {
+fn share(saved: &Path, place: &Path, is_whole: bool) -> io::Result<()> {
     if saved.is_symlink() {
         // One that leads nowhere makes the hub's client call the whole repository corrupt.
         return Err(io::Error::other("it is a link, which may lead nowhere once the command has ended"));
     }
     place.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let (saved_at, draft) = (changed(&saved.metadata()?), place.with_added_extension(unguessable()?));
-    let drafted = match fs::hard_link(saved, &draft) {
+    match fs::hard_link(saved, place) {
         Err(error) if error.kind() == io::ErrorKind::CrossesDevices && is_whole && saved.is_file() => {
-            fs::copy(saved, &draft).map(drop)
+            let draft = place.with_added_extension(chainload_paths::unguessable()?);
+            let copied = fs::copy(saved, &draft).and_then(|_| fs::hard_link(&draft, place));
+            fs::remove_file(draft).and(copied)
         }
         linked => linked,
-    };
-    // It is the older, and either the command had a link to it and removed that, or it keeps another name.
-    let is_saved_over =
-        |it: fs::Metadata| changed(&it) < saved_at && (changed(&it) < shown || it.nlink() > 1);
-    let placed = drafted.and_then(|()| match place.symlink_metadata().is_ok_and(is_saved_over) {
-        true => fs::rename(&draft, place),
-        false => fs::hard_link(&draft, place),
-    });
-    _ = fs::remove_file(draft);
-    placed
-}
-
-type Time = (i64, i64);
-
-/// Unlike a file's date, this moves with a rename, and cannot be set.
-fn changed(file: &fs::Metadata) -> Time {
-    (file.ctime(), file.ctime_nsec())
+    }
 }
