@@ -14,7 +14,7 @@ Batch schedulers backfill by each job's declared length. A lease declares none, 
 The search divides what is in use into pieces that can come free apart: a copy, or those of its files that the same parts keep. Loads further ahead are pieces too. It goes through the pieces from the largest,
 and drops each sum that has room for both loads, or for neither even with all the rest. Equal sums count once, so equal servers cost the square of their number. After 1,024 sums the load waits its turn.
 
-**The test** knows nothing of the rule. It plays one random history on a real cache twice, with and without the later loads, and compares who gets in. It found five flaws in the first drafts, each after 700 to 3,300 histories:
+**The test** knows nothing of the rule. It plays one random history on a real cache twice, with and without the later loads, and compares who gets in. It found these flaws in the first drafts, each after 700 to 3,300 histories:
 
 | history | cause | outcome |
 | --- | --- | --- |

@@ -1,5 +1,5 @@
 # D44. A spread copy is refused for ever, though one tier has room again
-Status: open
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -8,9 +8,13 @@ Another reader ended and was evicted, but every retry was refused too, for the 1
 
 **Cause.** A reader cannot say that it needs one tier, so it refuses the copy only after the load. On each retry `RoomPlan::admit` finds that copy cached, and leaves it where it is.
 
-**Attempts.** None was built. Both refusals now say to evict the version, which works.
+**Fix.** Such readers now say `one_tier` when they ask. If the copy is idle, no load is queued, and the planner finds room for it in one tier, the agent evicts it, and the load begins anew.
 
-- The reader could evict the copy itself. But it may lack the right to, an eviction also ends rollouts, and while no tier has room each retry would fetch the version again.
-- A load could ask for one tier, and the cache could then gather a copy that nobody holds, as it does for `--tier accel`. That is the right fix. It needs a new placement in the socket protocol and in admission, which was too much just before 0.4.0. The accelerator tier is off by default.
+| other option | why not |
+| --- | --- |
+| The reader evicts the copy itself. | It may lack the right to, an eviction also ends rollouts, and while no tier has room each retry would fetch the version again. |
+| Gather the copy into a new one. | Not built. Two whole copies would have their homes in RAM, and the version's path goes to "the highest", so readers could move it back and forth between a folder and a FUSE mount. |
 
-**Tests.** `test_a_spread_version_is_followed_once_one_tier_has_room` in `python/tests/test_changing_leases.py`, and `volumes::defaults::a_version_that_was_spread_is_mounted_once_one_tier_has_room`, are expected to fail. Each also shows that an eviction cures it.
+**Tests.** `test_a_spread_version_is_followed_once_one_tier_has_room` and `volumes::defaults::a_version_that_was_spread_is_mounted_once_one_tier_has_room`, which were the expected failures.
+
+**Cost.** A new field in the socket's `load`, which an older agent ignores. The version comes again, from disk or the network. One that is pinned, or has another reader, stays spread.

@@ -19,6 +19,9 @@ It would also have been unsafe, since it might move a leased file. The planner k
 
 **With no rise.** An outside checker met the 73 in 2 of 4 runs, 5 times in 1,529 checks of those two. Two parts of a 9 MB version lay in two copies, 2.25 MB in an accelerator of 5 MB and 4.95 MB in 7 MB of RAM, and the version was pinned.
 A copy's layout is fixed, so neither can widen to the whole, and a third has no room beside them. A cure must move pinned files, or let a copy change the tier of a file that it has not begun. Neither was built.
-Giving 75 under `--no-wait`, as the checker expected, was weighed. But no retry would ever succeed, and 0.3.0's manual promises 73 here. The message names the remedy.
+It met it again in its next run, 4 times in 926. With `--no-wait` the code is now 75 ([D404](D404-own-pin-is-said-to-never-fit.md)), but the load is still refused.
+
+**Weighed, and not built.** One move could replace both the rise and the return: make a new copy whose layout leaves each file in the tier where it lies, and rename the files into it.
+It needs a packing with fixed files, a rule for files that both copies have, and recovery from a crash between any number of copies. And a server with no lease would lose a pinned part's files meanwhile, as in L14c.
 
 **Test.** `test_files_that_have_risen_return_in_any_case`, whose three cases are expected to fail, as is `crates/cache/src/tests/needs.rs::a_pinned_version_whose_parts_lie_in_two_copies_loads_whole`.

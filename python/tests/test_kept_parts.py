@@ -159,6 +159,17 @@ def test_a_spread_version_needs_no_storage_after_a_part_has_risen(cluster: Clust
     assert starts(agent, spread), "it needs storage"
 
 
+def test_no_wait_gives_75_for_a_version_that_only_its_own_pin_keeps_out(cluster: Cluster) -> None:
+    ref, agent = publish(cluster, "v", 2, 2), cluster.add_agent(ram_size="3MB")
+    agent.command("run", ref, "--only=f0", "--", "true", check=True)
+    agent.command("pin", ref, check=True)
+    other_part = ["run", ref, "--only=f1", "--no-wait", "--", "true"]
+    refused = agent.command(*other_part, stderr=subprocess.PIPE)
+    assert refused.returncode == 75 and "unpin" in refused.stderr and "never" not in refused.stderr, refused
+    agent.command("unpin", ref, check=True)
+    agent.command(*other_part, check=True)
+
+
 def test_a_short_digest_needs_no_storage_under_any_of_seventeen_names(cluster: Cluster) -> None:
     refs, agent = [cluster.publish(f"n{it}", {"w": b"weights"}) for it in range(17)], cluster.add_agent()
     for ref in refs:

@@ -68,7 +68,8 @@ pub enum Obstacle {
 #[derive(Debug, thiserror::Error)]
 pub enum AdmitError {
     #[error(
-        "it can never fit: it needs {} (its largest file is {}), and the caps are {}; {}raise {}",
+        "it {} fit: it needs {} (its largest file is {}), and the caps are {}; {}raise {}",
+        if .own.is_some() { "does not" } else { "can never" },
         size(*.needed_bytes), size(*.largest_file_bytes),
         join(.caps, " and ", |(tier, cap)| format!("{} of {tier}", size(*cap))),
         match .own {

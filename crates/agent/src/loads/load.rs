@@ -8,7 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View, WaitingFor};
+use chainload_cache::{
+    AdmitError, Fill, Obstacle, Placement, Priority, Request, SealError, View, WaitingFor,
+};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
 use chainload_model::{BadSelection, Manifest, Part, Selection};
 use chainload_relay::Awaited;
@@ -310,6 +312,8 @@ impl Load {
         });
         admitted.await.map_err(|error| {
             let kind = match error {
+                // It fits the tiers, but not now.
+                AdmitError::NeverFits { own: Some(Obstacle::Pinned), .. } if no_wait => RefusalKind::NoRoom,
                 AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } => RefusalKind::TooLarge,
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
                 AdmitError::TooTight { .. } | AdmitError::Io(_) => RefusalKind::Failed,

@@ -226,6 +226,7 @@ impl<R: StoredReplica> KeptCopy<'_, R> {
         if lasting.is_empty() && self.ending.is_empty() {
             return *charge;
         } else if lasting.iter().any(|it| it.is_whole()) {
+            pieces.push(*charge - replica.layout.space);
             return Space::default();
         } else if lasting.is_empty() && self.ending.iter().all(|it| it.is_whole()) {
             pieces.push(*charge);

@@ -27,8 +27,8 @@ use crate::{
     },
 };
 
-/// Smaller files are not worth a descriptor and six system calls.
-const LEAST_BYTES: u64 = 1 << 20;
+/// Smaller files get only half of the descriptors, so that they cannot crowd out the weights.
+const LARGE_BYTES: u64 = 1 << 20;
 /// The largest models have a few hundred.
 const MOST_FILES: usize = 1024;
 
@@ -62,11 +62,12 @@ impl StillOpen {
             return path.names().iter().flatten().for_each(|it| self.look_through(tier, &path.join(it)));
         }
         let bytes = found.st_blocks as u64 * 512;
-        let file = (kind(&found).is_file() && bytes >= LEAST_BYTES).then(|| open_for_reading(path).ok());
+        let file = (kind(&found).is_file() && bytes > 0).then(|| open_for_reading(path).ok());
         let Some(file) = file.flatten().filter(has_other_opener) else { return };
         let (mut files, all) = (self.files.lock(), Arc::downgrade(self));
         let start = || thread::Builder::new().name("cache-still-open".into()).spawn(|| close_when_alone(all));
-        if files.len() < MOST_FILES && (!files.is_empty() || start().is_ok()) {
+        let most = if bytes < LARGE_BYTES { MOST_FILES / 2 } else { MOST_FILES };
+        if files.len() < most && (!files.is_empty() || start().is_ok()) {
             let space = Space::only(tier, bytes);
             let held =
                 Held { file: Some(file), path: path.clone(), space, unlinked: None, has_warned: false };

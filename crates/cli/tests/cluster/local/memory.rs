@@ -58,6 +58,40 @@ fn an_evicted_file_that_is_still_open_holds_a_load_up_only_if_the_memory_limit_n
     Ok(())
 }
 
+/// The exit code of a load that would pass the limit beside so many evicted files, which are still open.
+fn load_beside_evicted(files: usize, restarts: bool) -> Result<Option<i32>> {
+    let (host, flags) = (Host::new()?, ["--reserved-memory", "3750000"]);
+    let (old, new) =
+        (host.publish("old", &vec![2_000_000 / files; files])?, host.publish("new", &[2_000_001])?);
+    let mut agent = host.agent(&flags)?;
+    let folder = host.load_until_idle(&old)?;
+    let _held = Vec::from_iter((0..files).map(|it| File::open(folder.join(it.to_string())).unwrap()));
+    host.must(&["evict", &old])?;
+    if restarts {
+        wait_until("the log names it", || host.log().contains("still open"))?;
+        drop(agent);
+        agent = host.agent(&flags)?;
+    }
+    let code = host.command(&["run", &new, "--no-wait", "--", "true"]).output()?.status.code();
+    drop(agent);
+    Ok(code)
+}
+
+#[test]
+fn small_evicted_files_that_are_still_open_count_too() -> Result<()> {
+    assert_eq!(load_beside_evicted(8, false)?, Some(75));
+    Ok(())
+}
+
+#[test]
+fn so_do_those_that_an_earlier_agent_evicted() -> Result<()> {
+    let code = load_beside_evicted(1, true)?;
+    chainload_abilities::known_bug("D403", "it passes the limit", || {
+        assert_ne!(code, Some(0), "it passes the limit")
+    });
+    Ok(())
+}
+
 fn is_held_up_by(held: File, host: &Host, model: &str) -> Result<()> {
     let refused = host.command(&["run", model, "--timeout", "3", "--", "true"]).output()?;
     assert_eq!(refused.status.code(), Some(124), "{refused:?}");
