@@ -1,5 +1,7 @@
 """A reader that names files, tensors or ranges gets those, and an error for anything else."""
 
+import contextlib
+import ctypes
 import errno
 import json
 import os
@@ -10,11 +12,12 @@ import subprocess
 import sys
 from functools import partial
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock
 
 import numpy
 import pytest
-from conftest import Agent, Cluster, wait_until
+from conftest import Agent, Cluster, known_bug, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -267,3 +270,19 @@ def test_more_ranges_than_the_kernel_maps_are_refused(node: Agent, monkeypatch: 
     with pytest.raises(chainload.BadRequest, match="vm.max_map_count"):
         node.open(ranges={"a.safetensors": [(0, 1), (CHUNK, CHUNK + 1)]})
     wait_until(lambda: node.command("evict", node.ref).returncode == 0)
+
+
+@pytest.mark.parametrize("part", [{}, {"tensors": ["expert.1"]}])
+def test_a_write_past_a_views_read_only_flag_reaches_no_other_view(node: Agent, part: dict[str, Any]) -> None:
+    [place] = (it for it in chainload.list_tensors(node.ref, socket=node.socket) if it.name == "expert.1")
+    with node.open(**part) as model:
+        written = model.tensor(place, "np")
+        # As `torch.from_numpy(written).zero_()` does, with only a warning.
+        ctypes.memset(written.ctypes.data, 0, written.nbytes)
+        with known_bug("C403", "the earlier write") if part else contextlib.nullcontext():
+            assert numpy.array_equal(model.tensor(place, "np"), EXPERTS[place.name]), (
+                "it has the earlier write"
+            )
+        start, end = place.end - 9, place.end
+        assert model._map(place.file, start, end, is_writable=True) == FILES[place.file][start:end]
+        assert model.read(place.file, start, end) == FILES[place.file][start:end] and not written.any()

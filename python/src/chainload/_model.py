@@ -5,14 +5,13 @@ from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Any
-from weakref import WeakValueDictionary
 
 from ._early.guard import Guard
 from ._errors import BadRequest, NotLoaded, Spoilt
 from ._keeper import Keeper
 from ._lock import Lock
 from ._part import Part
-from ._ranges import Sparse, apart, not_loaded
+from ._ranges import SharedMapping, Sparse, not_loaded
 from ._tensors import TensorPlace, as_tensor, check_version
 from ._version import Version
 
@@ -99,15 +98,13 @@ class Model(Version):
         if not 0 <= start <= end <= self.size(name):
             raise not_loaded(name, start, end)
         with self.wait_for(name).open("rb") as file:
-            found = os.fstat(file.fileno())
-            if (pages := self._mapped.get(key := (name, found.st_ino))) is None:
-                pages = self._mapped[key] = Sparse(file.fileno(), name, [(0, found.st_size)]).addresses.obj
-        return apart(memoryview(pages), start, end) if is_writable else memoryview(pages)[start:end]
+            shared = self._mapped.setdefault((name, os.fstat(file.fileno()).st_ino), SharedMapping())
+            view = None if is_writable else shared.lend(file.fileno(), name, start, end)
+            return view or Sparse(file.fileno(), name, [(start, end)]).read_apart(start, end)
 
     @cached_property
-    def _mapped(self) -> WeakValueDictionary[tuple[str, int], Any]:
-        """A process may have only so many mappings. So each file has one, while any of its bytes are kept."""
-        return WeakValueDictionary()
+    def _mapped(self) -> dict[tuple[str, int], SharedMapping]:
+        return {}
 
     @cached_property
     def _names(self) -> set[str]:

@@ -6,7 +6,8 @@ import mmap
 import os
 import weakref
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import Any
 
 from ._errors import BadRequest, NotLoaded
 
@@ -52,6 +53,27 @@ class Sparse:
         """The same bytes at addresses of their own, so that a write to them reaches no other caller."""
         self.read(start, end)
         return apart(self.addresses, start, end)
+
+
+class SharedMapping:
+    """A process may have only so many mappings, so a file's views share one while any of them is kept.
+
+    No two have a byte in common, since PyTorch writes even to a view that is read-only.
+    """
+
+    def __init__(self) -> None:
+        self._state: tuple[Callable[[], Any], list[Range]] = (lambda: None), []
+
+    def lend(self, descriptor: int, name: str, start: int, end: int) -> memoryview | None:
+        reference, lent = self._state
+        if (pages := reference()) is None:
+            pages, lent = Sparse(descriptor, name, [(0, os.fstat(descriptor).st_size)]).addresses.obj, []
+            self._state = weakref.ref(pages), lent
+        at = bisect_right(lent, start, key=lambda it: it[1])
+        if at < len(lent) and lent[at][0] < end:
+            return None
+        lent.insert(at, (start, end))
+        return memoryview(pages)[start:end]
 
 
 def apart(addresses: memoryview, start: int, end: int) -> memoryview:
