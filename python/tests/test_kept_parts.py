@@ -133,6 +133,31 @@ def test_a_load_that_lacks_real_room_queues_behind_one_that_has_it(cluster: Clus
     assert (load.wait(), later.wait()) == (0, 0)
 
 
+def test_a_reader_that_waits_for_a_lease_leaves_a_prefetch_its_real_room(cluster: Cluster, held) -> None:
+    agent = with_less_ram_than_its_cap(cluster, store=held.url)
+    served, queued, small = publish(cluster, "a", 20), publish(cluster, "b", 20), publish(cluster, "c", 1)
+    staged = cluster.publish("d", {"w.bin": os.urandom(5 << 20)})
+    with chainload.open(served, socket=agent.socket):
+        agent.command("prefetch", staged, "--detach", check=True)
+        wait_until(lambda: '"fetching"' in agent.command("status", "--json").stdout)
+        reader = agent.spawn("run", queued, "--", "true")
+        wait_until(lambda: '"queued"' in agent.command("status", "--json").stdout)
+        assert "(leased)" in agent.command("status", "--json").stdout, "it has preempted the prefetch"
+        assert starts(agent, small, "--no-wait")
+        held.release_all()
+    assert reader.wait() == 0
+
+
+def test_a_load_queues_for_a_lease_beside_another_programs_files(cluster: Cluster) -> None:
+    agent = with_less_ram_than_its_cap(cluster)
+    served, queued = publish(cluster, "a", 12), publish(cluster, "b", 12)
+    (cluster.dir / "ram" / "other").write_bytes(bytes(12 << 20))
+    with chainload.open(served, socket=agent.socket):
+        reader = agent.spawn("run", queued, "--", "true")
+        wait_until(lambda: reader.poll() or "(leased)" in agent.command("status", "--json").stdout)
+    assert reader.wait() == 0
+
+
 def test_a_load_that_is_too_large_for_the_file_system_takes_no_page(cluster: Cluster, held) -> None:
     agent, large = with_less_ram_than_its_cap(cluster, store=held.url), {"w.bin": os.urandom(40 << 20)}
     words = ["run", cluster.publish("a", large), "--timeout=20", "--", "true"]

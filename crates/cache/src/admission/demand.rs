@@ -28,20 +28,21 @@ pub(crate) struct Demand {
     pub order: Vec<usize>,
     pub placement: Placement,
     pub priority: Priority,
+    pub no_wait: bool,
     pub has_lease: bool,
 }
 
 impl Demand {
     /// The first request's terms hold for all.
     pub fn of(requests: &[Request], granules: Space) -> Self {
-        let Request { placement, priority, has_lease, .. } = requests[0];
+        let Request { placement, priority, no_wait, has_lease, .. } = requests[0];
         let key = |request: &Request| (Reverse(request.manifest.total_bytes()), request.manifest.digest());
         let mut distinct = Vec::from_iter(requests);
         distinct.sort_by_key(|request| key(request));
         distinct.dedup_by_key(|request| key(request));
         let order = requests.iter().map(|request| distinct.partition_point(|it| key(it) < key(request)));
         let items = distinct.iter().map(|request| Item::new(request, placement, granules));
-        Self { items: items.collect(), order: order.collect(), placement, priority, has_lease }
+        Self { items: items.collect(), order: order.collect(), placement, priority, no_wait, has_lease }
     }
 
     /// That of its first request.

@@ -1,12 +1,12 @@
 //! Queues a load that fits its tier, but not what other loads and leases leave of the file system beneath it. No I/O.
 
 use crate::{
-    Obstacle, Priority, Tier,
+    AdmitError, Obstacle, Tier,
     admission::{demand::Demand, refusal::explain},
     ledger::{
         Ledger,
         backend::{StoredReplica, TierBackend},
-        entry::{Entry, Purpose},
+        entry::Entry,
         plan::Hold,
     },
     queue::{Delay, MAKING_ROOM, WaitKind},
@@ -39,11 +39,12 @@ impl<R: StoredReplica> Entry<R> {
 }
 
 /// For a load that is about to reserve `growth`. If no wait would help and it can harm no other, it may try.
+/// One that is larger than the file system is refused instead of waiting.
 pub(super) fn check_real_room<M: TierBackend>(
     demand: &Demand,
     ledger: &Ledger<M>,
     growth: Space,
-) -> Result<(), Delay> {
+) -> Result<Option<AdmitError>, Delay> {
     // Before the files are measured, so that what is written meanwhile makes nobody wait.
     for file_system in ledger.tiers.file_systems().iter().filter(|it| it.share_of(growth) > 0) {
         let copies = || ledger.entries().filter(|(_, it)| file_system.share_of(it.charge) > 0);
@@ -59,19 +60,28 @@ pub(super) fn check_real_room<M: TierBackend>(
         let idle = copies()
             .filter(|(version, it)| !demand.wants(version.model.digest) && plan.may_evict(it.replica.id));
         let idle = ledger.imminent() + idle.map(|(_, it)| it.charge).sum();
-        // Other pages may be on their way back, and are waited for once the load is in.
+        // Pages that are not ours may be on their way back, which is no reason to refuse a load.
         let is_crowded = file_system.share_of(growth + held(|it| it != Hold::Free)) > file_system.size_bytes;
         let in_use = held(|it| matches!(it, Hold::Kept(Obstacle::Leased | Obstacle::Loading)));
-        let waits_for_leases = is_crowded && !demand.has_lease && file_system.has_room(growth, idle + in_use);
+        let waits_for_leases = (is_crowded || !demand.no_wait)
+            && !demand.has_lease
+            && file_system.has_room(growth, idle + in_use);
         if loading().next().is_none() && !waits_for_leases || file_system.has_room(needed(true), idle) {
             continue;
         }
-        let prefetch = loading().find(|(_, it)| !it.is_claimed_for(Purpose::Reader));
-        if let Some((version, _)) = prefetch.filter(|_| demand.priority == Priority::Reader) {
+        if file_system.share_of(growth) > file_system.size_bytes {
+            return Ok(Some(AdmitError::Io(rustix::io::Errno::NOSPC.into())));
+        }
+        let yields = |id| plan.candidates.iter().any(|it| it.id == id && it.hold == Hold::Prefetch);
+        let prefetches =
+            || loading().filter(|(version, it)| !demand.wants(version.model.digest) && yields(it.replica.id));
+        if let Some((version, _)) = prefetches().next()
+            && file_system.has_room(needed(true), idle + prefetches().map(|(_, it)| it.charge).sum())
+        {
             version.preempt.send_replace(());
             return Err(MAKING_ROOM);
         }
         return Err((explain(demand, ledger, &plan), WaitKind::Aside));
     }
-    Ok(())
+    Ok(None)
 }

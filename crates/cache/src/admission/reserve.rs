@@ -1,8 +1,8 @@
 //! Takes the room that a plan has found, for all of a load's versions at once. No I/O.
 
 use crate::{
-    admission::{demand::Demand, item::Item, real_room::check_real_room},
-    ledger::{Ledger, backend::TierBackend, contents::ReplicaId, credit::Credit, plan::Spot},
+    admission::{demand::Demand, item::Item, real_room::check_real_room, step::Move},
+    ledger::{Ledger, backend::TierBackend, credit::Credit, plan::Spot},
     queue::{Delay, MAKING_ROOM},
     space::Space,
 };
@@ -13,7 +13,7 @@ pub(super) fn reserve<M: TierBackend>(
     demand: &Demand,
     ledger: &mut Ledger<M>,
     spots: Vec<Spot>,
-) -> Result<Vec<ReplicaId>, Delay> {
+) -> Result<Move, Delay> {
     let items = &demand.items;
     // Each one's layout, what it will be charged, and how much of that is new.
     let growth_of = |(spot, item): (&Spot, &Item)| match spot {
@@ -30,7 +30,9 @@ pub(super) fn reserve<M: TierBackend>(
         .max_by_key(|(_, (_, [_, growth]))| growth.0.iter().sum::<u64>())
         .ok_or(MAKING_ROOM)?;
     let others = growths.iter().map(|&(_, [_, growth])| growth).sum::<Space>() - *growth;
-    check_real_room(demand, ledger, others + *growth)?;
+    if let Some(error) = check_real_room(demand, ledger, others + *growth)? {
+        return Ok(Move::Refuse(error));
+    }
     others.fits_in(ledger.free()).then_some(()).ok_or(MAKING_ROOM)?;
     let free = ledger.free() - others;
     let credit = match growth.fits_in(free) {
@@ -51,5 +53,5 @@ pub(super) fn reserve<M: TierBackend>(
     };
     let mut ids: Vec<_> = spots.into_iter().map(|(item, spot)| take(item, spot, None)).collect();
     ids.insert(debtor, take(debtor, last, credit));
-    Ok(ids)
+    Ok(Move::Claim(ids))
 }

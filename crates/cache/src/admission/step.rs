@@ -95,7 +95,7 @@ pub(super) fn take_step<M: TierBackend>(
         return Err(MAKING_ROOM);
     }
     match cut {
-        Cut::None(spots) => reserve(demand, ledger, spots).map(Move::Claim),
+        Cut::None(spots) => reserve(demand, ledger, spots),
         Cut::Demote(id) => Ok(Move::Demote(id)),
         Cut::Rise(id, part) => Ok(Move::Rise(id, part)),
         Cut::Evict(victims) => Ok(Move::Evict(victims)),

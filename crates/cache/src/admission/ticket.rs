@@ -41,7 +41,6 @@ const CANCEL_GRACE: Duration = Duration::from_millis(200);
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
     pub(crate) demand: Arc<Demand>,
-    no_wait: bool,
     place: Place,
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
@@ -90,7 +89,6 @@ impl Ticket {
     pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
         let demand = Arc::new(Demand::of(&requests, ledger.tiers.granules()));
         Self {
-            no_wait: requests[0].no_wait,
             place: ledger.queue.join(demand.clone()),
             demand,
             may_evict: true,
@@ -166,12 +164,12 @@ impl Ticket {
             (delay.1 == WaitKind::Copying && !self.demand.placement.is_disk()).then_some(vain_trims);
         match delay {
             (reason, kind)
-                if self.no_wait && !kind.ends_by_itself() && !self.may_clear_soon(&reason, now) =>
+                if self.demand.no_wait && !kind.ends_by_itself() && !self.may_clear_soon(&reason, now) =>
             {
                 Decision::Refuse(AdmitError::WouldWait(reason))
             }
             // A trim that fails is begun again at once, so this wait would not end by itself.
-            _ if self.no_wait && has_waited_in_vain && started.is_none() => {
+            _ if self.demand.no_wait && has_waited_in_vain && started.is_none() => {
                 let needed_bytes = self.demand.whole_bytes(self.demand.items.iter());
                 Decision::Refuse(AdmitError::WouldWait(WaitingFor::Space {
                     needed_bytes,
@@ -185,7 +183,7 @@ impl Ticket {
     /// Whether the next poll may wait for a change of [`Self::cue`], for a while. The first in line never may.
     pub(crate) fn may_rest<M: TierBackend>(&self, ledger: &Ledger<M>, reason: &WaitingFor) -> bool {
         let stands_aside = matches!(reason, WaitingFor::Space { .. }) && ledger.queue.is_aside(self.place);
-        !self.no_wait
+        !self.demand.no_wait
             && (stands_aside || matches!(reason, WaitingFor::Turn { .. } | WaitingFor::Drain { .. }))
     }
 
