@@ -1,6 +1,7 @@
-//! Seeded races of publishes, tags and lookups in a bucket, where any request may be denied, late or the last of a killed
-//! command. All the answers must fit one order of the commands.
+//! Seeded races of commands in a bucket, where any request may be denied, late or the last of a killed command. All the
+//! answers must fit one order of the commands, and every version that is kept must load at every turn.
 
+use chainload_store::{Catalog, Guarded, PublishedVersion};
 use futures::future::LocalBoxFuture;
 
 use super::{
@@ -22,6 +23,36 @@ enum Command {
     Untag,
     Back,
     Resolve,
+    Upload(usize),
+    /// Another name for an upload's files, by links to them, with a tag of its own. It is made in the directory.
+    Link(usize),
+    Restore(usize),
+    Gc,
+}
+
+type Draw = fn(&mut fastrand::Rng) -> Command;
+
+fn of_tags(random: &mut fastrand::Rng) -> Command {
+    match random.u8(..12) {
+        0 => Command::Publish(random.usize(PUBLISHED_STEPS..STEPS)),
+        1 => Command::Untag,
+        2..5 => Command::Back,
+        5..7 => Command::Resolve,
+        _ => Command::Tag(random.usize(..STEPS)),
+    }
+}
+
+fn of_all(random: &mut fastrand::Rng) -> Command {
+    match random.u8(..14) {
+        0..2 => Command::Upload(random.usize(..STEPS - 1)),
+        2 => Command::Link(random.usize(..PUBLISHED_STEPS)),
+        3 => Command::Restore(random.usize(..PUBLISHED_STEPS)),
+        4..8 => Command::Gc,
+        8 => Command::Back,
+        9 => Command::Resolve,
+        10 => Command::Untag,
+        _ => Command::Tag(random.usize(..STEPS - 1)),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +79,7 @@ struct State {
     /// What the tag has named, oldest first.
     history: Vec<Option<usize>>,
     has_gone_back: bool,
+    has_freed: bool,
 }
 
 impl State {
@@ -55,13 +87,15 @@ impl State {
         let now = self.history.last().copied().flatten();
         let earlier = self.history.iter().rev().flatten().copied().find(|&it| Some(it) != now);
         let (next, shown) = match command {
-            Command::Publish(step) => {
+            Command::Publish(step) | Command::Upload(step) => {
                 self.published.insert(step);
                 (now, Some(step))
             }
             Command::Tag(step) if self.published.contains(&step) => (Some(step), Some(step)),
             Command::Tag(_) => (now, None),
             Command::Untag => (None, now),
+            Command::Restore(step) => (now, self.published.get(&step).copied()),
+            Command::Link(_) | Command::Gc => unreachable!("they change no answer"),
             Command::Back if !self.has_gone_back => (earlier.or(now), earlier),
             Command::Back | Command::Resolve => (now, now),
         };
@@ -76,7 +110,9 @@ impl State {
     fn can_reach(&self, end: &Self, calls: &[&Call]) -> bool {
         let first_end = calls.iter().map(|it| it.ended).min();
         let Some(first_end) = first_end else {
-            return (&self.published, &self.history) == (&end.published, &end.history);
+            let are_listed = self.published == end.published
+                || end.has_freed && self.published.is_superset(&end.published);
+            return are_listed && self.history == end.history;
         };
         calls.iter().enumerate().filter(|it| it.1.began <= first_end).any(|(at, call)| {
             let (mut next, rest) = (self.clone(), [&calls[..at], &calls[at + 1..]].concat());
@@ -87,7 +123,17 @@ impl State {
     }
 }
 
-async fn carry_out(store: &Store, models: &[ModelRef], command: Command) -> Answer {
+async fn link(root: &Path, model: &ModelRef, step: usize) -> Result<ModelRef, StoreError> {
+    let (store, folder) = (&open(root), format!("links{step}"));
+    let place = store.locate(model).await?;
+    _ = fs::create_dir(root.join(&folder));
+    let (own, name) = (root.join(&folder).join("weights"), format!("linked{step}"));
+    _ = symlink(format!("../{}", place.path_of("sub/weights")), own);
+    let linked = store.publish(&folder, &name, &Selection::default(), CHUNK_BYTES, |_, _| {}).await?;
+    store.tag(&linked, "keep").await.map(|_| model.clone())
+}
+
+async fn carry_out(store: &Store, root: &Path, models: &[ModelRef], command: Command) -> Answer {
     let tag = &"m:prod".parse().unwrap();
     let outcome = match command {
         Command::Publish(step) => {
@@ -101,6 +147,19 @@ async fn carry_out(store: &Store, models: &[ModelRef], command: Command) -> Answ
         },
         Command::Back => store.tag_back(tag).await,
         Command::Resolve => store.resolve(tag).await,
+        Command::Upload(step) => {
+            let (local, all) = (tempfile::tempdir().unwrap(), &Selection::default());
+            write(local.path(), &files_of(step as u8));
+            let store = &store.clone().with_guarded(Guarded { manifests: true, uploads: true, packs: false });
+            let upload = store.upload(local.path(), "m", all, CHUNK_BYTES).await;
+            async { store.publish_upload(&upload?, "m", all, |_, _| {}).await }.await
+        }
+        Command::Link(step) => link(root, &models[step], step).await,
+        Command::Restore(step) => store.restore(&models[step]).await.map(|()| models[step].clone()),
+        Command::Gc => {
+            _ = store.gc(&ruthless()).await;
+            return Answer::Unknown;
+        }
     };
     match outcome {
         Ok(model) => Answer::Step(models.iter().position(|it| *it == model).unwrap()),
@@ -118,9 +177,19 @@ fn is_stalled(root: &Path) -> bool {
     fenced.is_ok_and(|it| it.elapsed().unwrap_or_default() > Duration::from_secs(4))
 }
 
+/// A request may land meanwhile, so a version counts only if it is still there afterwards.
+async fn assert_all_load(root: &Path, models: &[ModelRef]) {
+    let store = &open(root);
+    for model in models {
+        let is_there = async || store.record(model).await.is_ok();
+        assert!(!is_there().await || loads(store, model).await || !is_there().await, "{model} does not load");
+    }
+}
+
 /// Lets the commands take turns, a few requests at a time. What a lookup says after it has stopped waiting is left out.
 async fn race(
     random: &mut fastrand::Rng,
+    draw: Draw,
     gateways: &[Gateway],
     models: &[ModelRef],
     root: &Path,
@@ -132,14 +201,13 @@ async fn race(
         if running.len() < AT_ONCE
             && let Some(gateway) = unused.next()
         {
-            let command = match random.u8(..12) {
-                0 => Command::Publish(random.usize(PUBLISHED_STEPS..STEPS)),
-                1 => Command::Untag,
-                2..5 => Command::Back,
-                5..7 => Command::Resolve,
-                _ => Command::Tag(random.usize(..STEPS)),
-            };
-            running.push((gateway, command, time, Box::pin(carry_out(&gateway.store, models, command))));
+            let command = draw(random);
+            running.push((
+                gateway,
+                command,
+                time,
+                Box::pin(carry_out(&gateway.store, root, models, command)),
+            ));
             continue;
         }
         if running.is_empty() {
@@ -152,7 +220,8 @@ async fn race(
         let (gateway, command, began, work) = &mut running[at];
         gateway.release().await;
         // Half the turns end at a write, since the races are between those.
-        let (mut numbers, length, awaits_write) = (0.., random.usize(..8), random.bool());
+        let most = if *command == Command::Gc { 60 } else { 8 };
+        let (mut numbers, length, awaits_write) = (0.., random.usize(..most), random.bool());
         let is_end = move |method: &hyper::Method, _: &str| match awaits_write {
             true => method == hyper::Method::PUT,
             false => numbers.next() >= Some(length),
@@ -168,6 +237,9 @@ async fn race(
         if answer.is_none() && random.u8(..25) == 0 {
             answer = Some(Answer::Unknown);
         }
+        if gateways.len() > COMMANDS {
+            assert_all_load(root, models).await;
+        }
         last_stall = is_stalled(root).then_some(time).or(last_stall);
         if let Some(answer) = answer {
             let is_excused = *command == Command::Resolve && last_stall >= Some(*began);
@@ -180,7 +252,7 @@ async fn race(
     calls
 }
 
-async fn play(seed: u64) {
+async fn play(seed: u64, has_gc: bool) {
     let (bucket, other) = (Bucket::new(), tempfile::tempdir().unwrap());
     let (root, tag, mut gateways, mut models) = (&bucket.root(), &"m:prod".parse().unwrap(), vec![], vec![]);
     let (store, mut start) = (&bucket.gateway().await.store, State::default());
@@ -190,18 +262,33 @@ async fn play(seed: u64) {
         );
         write(&root.join(format!("f{step}")), &files_of(step as u8));
     }
-    for command in (0..PUBLISHED_STEPS).map(Command::Publish).chain([Command::Tag(0), Command::Tag(1)]) {
-        assert_eq!(carry_out(store, &models, command).await, start.obey(command));
+    let (first, draw, count): (fn(usize) -> Command, Draw, _) =
+        if has_gc { (Command::Upload, of_all, COMMANDS + 4) } else { (Command::Publish, of_tags, COMMANDS) };
+    for command in (0..PUBLISHED_STEPS).map(first).chain([Command::Tag(0), Command::Tag(1)]) {
+        assert_eq!(carry_out(store, root, &models, command).await, start.obey(command));
     }
-    for _ in 0..COMMANDS {
+    if has_gc {
+        store.gc(&ruthless()).await.unwrap();
+    }
+    for _ in 0..count {
         gateways.push(bucket.gateway().await);
     }
-    let mut calls = race(&mut fastrand::Rng::with_seed(seed), &gateways, &models, root).await;
+    let mut calls = race(&mut fastrand::Rng::with_seed(seed), draw, &gateways, &models, root).await;
 
     // A last command always works, and whatever lands after it changes nothing.
-    let (command, began) = (Command::Tag(seed as usize % PUBLISHED_STEPS), usize::MAX - 1);
-    calls.push(Call { command, answer: carry_out(store, &models, command).await, began, ended: began });
-    assert!(matches!(calls[COMMANDS].answer, Answer::Step(_)), "seed {seed}: {calls:#?}");
+    let step = if has_gc { STEPS - 1 } else { seed as usize % PUBLISHED_STEPS };
+    if has_gc {
+        if let Ok(named) = store.resolve(tag).await {
+            assert!(loads(store, &named).await, "seed {seed}: the tag's version is lost: {calls:#?}");
+        }
+        assert_eq!(
+            carry_out(store, root, &models, Command::Upload(step)).await,
+            start.obey(Command::Upload(step))
+        );
+    }
+    let (command, began) = (Command::Tag(step), usize::MAX - 1);
+    calls.push(Call { command, answer: carry_out(store, root, &models, command).await, began, ended: began });
+    assert!(matches!(calls[count].answer, Answer::Step(_)), "seed {seed}: {calls:#?}");
     for gateway in &gateways {
         gateway.release().await;
     }
@@ -210,7 +297,8 @@ async fn play(seed: u64) {
     for at in 0..calls.len() {
         let later = calls.iter().filter(|it| is_move(it) && it.began > calls[at].ended).map(|it| it.ended);
         calls[at].ended = match (calls[at].answer, calls[at].command) {
-            (Answer::Unknown, Command::Publish(_)) => usize::MAX,
+            (Answer::Unknown, Command::Publish(_) | Command::Upload(_)) => usize::MAX,
+            (_, Command::Gc) => continue,
             (Answer::Unknown, _) => later.min().unwrap(),
             _ => continue,
         };
@@ -219,22 +307,53 @@ async fn play(seed: u64) {
     let step_of = |model: &ModelRef| models.iter().position(|it| it == model).unwrap();
     let history = store.history(tag, 99).await.unwrap();
     let history = history.iter().rev().map(|it| it.model.as_ref().map(step_of)).collect();
-    let published =
-        store.versions(None).await.unwrap().versions.iter().map(|it| step_of(&it.model)).collect();
-    let end = State { published, history, has_gone_back: false };
-    for &step in &end.published {
-        assert!(loads(store, &models[step]).await, "seed {seed}: step {step} does not load");
+    let Catalog { versions, damage } = store.versions(None).await.unwrap();
+    assert!(damage.is_empty(), "seed {seed}: {damage:?}");
+    for PublishedVersion { model, .. } in &versions {
+        assert!(loads(store, model).await, "seed {seed}: {model} does not load: {calls:#?}");
     }
-    let counted = Vec::from_iter(calls.iter().filter(|it| it.answer != Answer::Failed));
+    let published = versions.iter().filter(|it| it.model.name == "m").map(|it| step_of(&it.model)).collect();
+    let end = State { published, history, has_gone_back: false, has_freed: has_gc };
+    let runs = Vec::from_iter(calls.iter().filter(|it| it.command == Command::Gc));
+    for call in calls.iter().filter(|it| matches!(it.answer, Answer::Step(_))) {
+        // It takes one run to retire a version, and another to free it.
+        let may_be_freed = runs.iter().filter(|it| it.ended >= call.began).count() >= 2;
+        let is_kept = match call.command {
+            Command::Upload(step) | Command::Restore(step) => may_be_freed || end.published.contains(&step),
+            Command::Link(step) => versions.iter().any(|it| it.model.name == format!("linked{step}")),
+            _ => true,
+        };
+        assert!(is_kept, "seed {seed}: {call:?} was undone: {calls:#?}");
+    }
+    let is_counted = |call: &&Call| match (call.command, call.answer) {
+        (Command::Link(_) | Command::Gc, _) | (_, Answer::Failed) => false,
+        // Its version may have been freed.
+        (Command::Tag(_) | Command::Restore(_) | Command::Back, Answer::NoSuchThing) => {
+            runs.iter().all(|it| it.began > call.ended)
+        }
+        _ => true,
+    };
+    let counted = Vec::from_iter(calls.iter().filter(is_counted));
     assert!(start.can_reach(&end, &counted), "seed {seed}: {calls:#?} ended in {end:?}");
+}
+
+fn play_seeds(usual: u64, has_gc: bool) {
+    let seeds = std::env::var("SEEDS").map_or(usual, |it| it.parse().unwrap());
+    thread::scope(|scope| {
+        for first in 0..8 {
+            let share = move || (first..seeds).step_by(8).for_each(|seed| block_on(play(seed, has_gc)));
+            // As large as a command's main thread.
+            thread::Builder::new().stack_size(8 << 20).spawn_scoped(scope, share).unwrap();
+        }
+    });
 }
 
 #[test]
 fn every_answer_fits_one_order_of_the_commands() {
-    let seeds = std::env::var("SEEDS").map_or(40, |it| it.parse().unwrap());
-    thread::scope(|scope| {
-        for first in 0..8 {
-            scope.spawn(move || (first..seeds).step_by(8).for_each(|seed| block_on(play(seed))));
-        }
-    });
+    play_seeds(40, false);
+}
+
+#[test]
+fn so_it_does_beside_uploads_links_restores_and_gc_and_every_kept_version_loads() {
+    play_seeds(16, true);
 }
