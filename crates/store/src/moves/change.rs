@@ -15,14 +15,17 @@ use super::{
 };
 use crate::{StoreError, retry::retrying};
 
+#[derive(Clone)]
 pub struct Change<V> {
     pub is_made: bool,
     /// The move in view of which it was decided.
     pub before: Option<Move<V>>,
+    /// That move could not be read, so `before` is `None`.
+    pub is_blind: bool,
 }
 
-/// The moves of one command that have landed, or may yet, each with the one that it followed. At most one comes to stand.
-type Sent<V> = Mutex<Vec<(MoveId, Option<Move<V>>)>>;
+/// The moves of one command that have landed, or may yet, each with what it would do. At most one comes to stand.
+type Sent<V> = Mutex<Vec<(MoveId, Change<V>)>>;
 
 impl<V: Value> Series<'_, V> {
     /// Sets what `decide` gives. If that is `None`, it only makes sure that no earlier command's request will change the
@@ -75,7 +78,7 @@ impl<V: Value> Series<'_, V> {
         let step = Move::after(last.step.as_ref().filter(|_| last.trouble.is_none()), number, value);
         let (outcome, may_land) = files.send(number, step.encode()).await;
         if is_new && may_land {
-            sent.lock().push((step.id(), last.step));
+            sent.lock().push((step.id(), change.clone()));
         }
         outcome?;
         if !self.stands(number).await? {
@@ -94,17 +97,16 @@ impl<V: Value> Series<'_, V> {
         let sent = sent.lock().clone();
         let mut earlier = last.step.clone().filter(|_| last.trouble.is_none());
         while let (Some(step), Some((first, _))) = (earlier, sent.first()) {
-            if let Some((_, before)) = sent.iter().find(|it| it.0 == step.id()) {
-                return Ok((None, Change { is_made: true, before: before.clone() }));
+            if let Some((_, change)) = sent.iter().find(|it| it.0 == step.id()) {
+                return Ok((None, change.clone()));
             }
             let Some(named) = step.follows.filter(|it| it.number >= first.number) else { break };
             earlier = self.read_move(named.number).await?;
         }
         let value = decide(last);
-        match last.trouble.take_if(|_| value.is_none()) {
-            Some(trouble) => Err(trouble),
-            None => Ok((value.clone(), Change { is_made: value.is_some(), before: last.step.clone() })),
-        }
+        last.trouble.take_if(|_| value.is_none()).map_or(Ok(()), Err)?;
+        let (is_made, is_blind) = (value.is_some(), last.trouble.is_some());
+        Ok((value, Change { is_made, before: last.step.clone().filter(|_| !is_blind), is_blind }))
     }
 
     /// Readers go up from an earlier `head` by themselves, unless there is none, or our view of it is stale.

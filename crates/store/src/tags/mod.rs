@@ -94,6 +94,7 @@ impl Store {
         let change = Pointer::of(tag, self).point(Wish::To(None), async { Ok(()) }).await?;
         match change.before {
             _ if !change.is_made => Err(StoreError::UnknownTag(tag.to_string())),
+            _ if change.is_blind => Ok(None),
             // It may have moved since we looked.
             Some(last) if was.is_some() => Ok(last.value.map(|it| tag.version(it))),
             _ => Ok(was),

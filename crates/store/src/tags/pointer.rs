@@ -173,10 +173,12 @@ impl<'a> Pointer<'a> {
             Wish::Back { from, .. } if last.number() != from || last.trouble.is_some() => None,
             _ => Some(setting).filter(|_| !is_there(last)),
         };
-        let Change { is_made, before } = self.series.change(&subject, decide).await?;
+        let Change { is_made, before, is_blind } = self.series.change(&subject, decide).await?;
         match confirm.await {
             // We were held up for a whole grace period, and `gc` has freed it.
-            Err(gone @ (StoreError::UnknownVersion(_) | StoreError::Incomplete(_))) if is_made => {
+            Err(gone @ (StoreError::UnknownVersion(_) | StoreError::Incomplete(_)))
+                if is_made && !is_blind =>
+            {
                 let undo = async {
                     let earlier = match before {
                         Some(Move { number, value, .. }) => {
@@ -193,7 +195,7 @@ impl<'a> Pointer<'a> {
             outcome => outcome.map_err(|it| it.unknown_if(is_made, &subject))?,
         }
         self.old.stop_older_readers().await.map_err(|it| it.unknown_if(is_made, &subject))?;
-        Ok(Change { is_made, before: before.map(|it| it.map(|it| it.digest)) })
+        Ok(Change { is_made, is_blind, before: before.map(|it| it.map(|it| it.digest)) })
     }
 
     /// A head that says nothing only makes the search longer, but shows that there was a move.

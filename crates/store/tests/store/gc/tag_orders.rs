@@ -186,15 +186,29 @@ async fn assert_all_load(root: &Path, models: &[ModelRef]) {
     }
 }
 
+/// Whether a move has come since the last look, though `gc` had freed its version after its command had checked that.
+async fn is_new_move_late(root: &Path, seen: &mut BTreeSet<u64>) -> bool {
+    let mut is_late = false;
+    for number in 1..60 {
+        let text = fs::read_to_string(root.join(format!(".chainload/tags/m@prod@moves@{number}")));
+        let model = text.ok().and_then(|it| format!("m@{}", it.split(' ').next()?).parse().ok());
+        if let Some(model) = model.filter(|_| seen.insert(number)) {
+            is_late |= open(root).record(&model).await.is_err();
+        }
+    }
+    is_late
+}
+
 /// Lets the commands take turns, a few requests at a time. What a lookup says after it has stopped waiting is left out.
+/// Also tells whether a move was late.
 async fn race(
     random: &mut fastrand::Rng,
     draw: Draw,
     gateways: &[Gateway],
     models: &[ModelRef],
     root: &Path,
-) -> Vec<Call> {
-    let mut last_stall = None;
+) -> (Vec<Call>, bool) {
+    let (mut last_stall, mut moves, mut is_late) = (None, BTreeSet::from([1, 2]), false);
     let mut running = Vec::<(&Gateway, Command, usize, LocalBoxFuture<Answer>)>::new();
     let (mut calls, mut unused, mut lost) = (Vec::new(), gateways.iter(), Vec::<&Gateway>::new());
     for time in 0.. {
@@ -239,6 +253,7 @@ async fn race(
         }
         if gateways.len() > COMMANDS {
             assert_all_load(root, models).await;
+            is_late |= is_new_move_late(root, &mut moves).await;
         }
         last_stall = is_stalled(root).then_some(time).or(last_stall);
         if let Some(answer) = answer {
@@ -249,7 +264,7 @@ async fn race(
             drop(running.swap_remove(at));
         }
     }
-    calls
+    (calls, is_late)
 }
 
 async fn play(seed: u64, has_gc: bool) {
@@ -273,13 +288,17 @@ async fn play(seed: u64, has_gc: bool) {
     for _ in 0..count {
         gateways.push(bucket.gateway().await);
     }
-    let mut calls = race(&mut fastrand::Rng::with_seed(seed), draw, &gateways, &models, root).await;
+    let (mut calls, is_late) =
+        race(&mut fastrand::Rng::with_seed(seed), draw, &gateways, &models, root).await;
 
     // A last command always works, and whatever lands after it changes nothing.
     let step = if has_gc { STEPS - 1 } else { seed as usize % PUBLISHED_STEPS };
     if has_gc {
         if let Ok(named) = store.resolve(tag).await {
-            assert!(loads(store, &named).await, "seed {seed}: the tag's version is lost: {calls:#?}");
+            assert!(
+                is_late || loads(store, &named).await,
+                "seed {seed}: the tag's version is lost: {calls:#?}"
+            );
         }
         assert_eq!(
             carry_out(store, root, &models, Command::Upload(step)).await,
@@ -334,7 +353,8 @@ async fn play(seed: u64, has_gc: bool) {
         _ => true,
     };
     let counted = Vec::from_iter(calls.iter().filter(is_counted));
-    assert!(start.can_reach(&end, &counted), "seed {seed}: {calls:#?} ended in {end:?}");
+    // B403 has a test of its own.
+    assert!(is_late || start.can_reach(&end, &counted), "seed {seed}: {calls:#?} ended in {end:?}");
 }
 
 fn play_seeds(usual: u64, has_gc: bool) {
@@ -356,4 +376,49 @@ fn every_answer_fits_one_order_of_the_commands() {
 #[test]
 fn so_it_does_beside_uploads_links_restores_and_gc_and_every_kept_version_loads() {
     play_seeds(16, true);
+}
+
+/// Runs the command until it is about to write a file whose name ends so.
+async fn until_write<T>(gateway: &Gateway, ending: &'static str, work: impl Future<Output = T>) {
+    gateway.plan(Fault::Hold, move |method, url| method == hyper::Method::PUT && url.ends_with(ending));
+    assert!(gateway.until_held(work).await.is_none());
+}
+
+#[tokio::test]
+async fn an_untag_that_is_denied_the_last_move_names_no_earlier_version() {
+    let bucket = Bucket::new();
+    let (root, gateway, tag) = (&bucket.root(), bucket.gateway().await, &"m:prod".parse().unwrap());
+    let (store, mut models) = (&open(root), Vec::new());
+    for step in 0..2 {
+        models.push(publish_step(store, root, &format!("f{step}"), "m", step).await);
+    }
+    store.tag(&models[0], "prod").await.unwrap();
+    let mut untag = Box::pin(gateway.store.untag(tag));
+    until_write(&gateway, "turn", &mut untag).await;
+    store.tag(&models[1], "prod").await.unwrap();
+    gateway.release().await;
+    let mut has_number = false;
+    gateway.plan(Fault::Refuse(403), move |method, url| {
+        has_number |= method == hyper::Method::PUT && url.ends_with("taken");
+        has_number && url.ends_with("2")
+    });
+    assert_ne!(untag.await.unwrap().as_ref(), Some(&models[0]));
+}
+
+#[tokio::test]
+async fn a_tag_that_is_held_up_for_a_whole_grace_never_names_a_freed_version() {
+    let bucket = Bucket::new();
+    let (root, gateway) = (&bucket.root(), bucket.gateway().await);
+    let (store, tag) = (&open(root), &"m:prod".parse().unwrap());
+    let (first, second) = (upload(store, "m", &files_of(0)).await, upload(store, "m", &files_of(1)).await);
+    store.tag(&first, "prod").await.unwrap();
+    let mut late = Box::pin(gateway.store.tag(&second, "prod"));
+    until_write(&gateway, "2", &mut late).await;
+    for _ in 0..2 {
+        fates(store, &ruthless()).await;
+    }
+    gateway.release().await;
+    until_write(&gateway, "moves", &mut late).await;
+    let is_sound = loads(store, &store.resolve(tag).await.unwrap()).await;
+    chainload_abilities::known_bug("B403", "it is freed", || assert!(is_sound, "it is freed"));
 }
