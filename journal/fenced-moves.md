@@ -25,3 +25,5 @@ They now wait until the fence is 5 s old, and then take the move. To take the on
 
 **The test.** `crates/store/tests/store/gc/tag_orders.rs` lets twelve commands race, three at a time and a few requests each, while requests are denied, land late or end a killed command. It searches for one order that gives every answer and the final history.
 Without the fences and the repeats, it fails at seeds 26 and 38 of its 40. With 160 seeds it found one fault: a repeated `tag` that was denied the last move wrote a plain one, after which a second `--back` went forward. That now goes by the move that first led to the version.
+
+A second draw adds uploads, links, restores and `gc`, and checks at every turn that each version that is not freed loads. In 200 seeds it found no loss, and two wrong answers: [B403](bugs/B403-stalled-tag-names-a-freed-version.md) and [B404](bugs/B404-untag-names-an-earlier-version.md).

@@ -7,6 +7,9 @@ Status: open
 
 **Cause.** Agents only read the store, and no load may wait for the registry. So such a use changes nothing that `gc` can read.
 
-**Tried.** Read locks work in a directory while the agent lives. For the rest no fix is possible: the store and the registry are the same with the use as without it, and in the second case `gc` must free the version. See [the decision](../gc-needs-and-gaps.md).
+**Tried.** Read locks work in a directory while the agent lives. [The decision](../gc-needs-and-gaps.md) has the other options.
+
+**Why no fix is possible for the rest.** Take two runs that differ only in that use. The agent writes nothing to the store, a lock has ended with it or never existed, and `gc`'s registry has not heard from it. So every read that `gc` can make gives the same answer in both.
+In the run with no use it must free the version, and so it frees it in the other. A fix needs agents that write to the store, or loads that wait for the registry, and each breaks a promise.
 
 **Test.** `a_use_in_another_fleet_counts_though_its_agent_has_since_stopped`, which is expected to fail.

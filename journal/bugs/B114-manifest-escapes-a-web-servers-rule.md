@@ -7,6 +7,9 @@ Status: open
 
 **Cause.** `publish` is given the directory. Nothing there says that a web server shows it, or by which rules.
 
-**Why it is open.** The only cure is to refuse every plain `publish` in a directory until someone has vouched for `.chainload/`, which would break every first use. Modes that shut the server's user out do carry over to the manifest.
+**Why `publish` cannot fix it.** Two directories may be alike in every byte and mode, while one's server denies a folder and the other's does not. `publish` does the same in both. In the second it must succeed with no further flag, and agents must get the manifest by a plain `GET` under `.chainload/`, which is the only place that it may write. So the first server shows it too.
+
+A manifest that is encrypted with a key from the model's own bytes would escape this argument. It was not built: 0.4.0's agents could not read it, nor could `gc` once a file has changed, and the few bytes that a key could afford to read are often guessable.
+Modes that shut the server's user out do carry over to the manifest.
 
 **Test.** `python/tests/sources/test_private_uploads.py::test_a_web_servers_rule_for_the_files_covers_their_manifest` is expected to fail.

@@ -7,6 +7,9 @@ Status: open
 
 **Cause.** The write depends on an ETag, which is a hash of the bytes.
 
-**Why it is open.** The store then holds exactly the bytes that it held before the rollback, so only a date or an ETag that counts writes could tell, and a copy of the store changes those: see [the design](../one-writer-of-tags.md#closing-the-old-head). Our own retries are safe, since each has another note.
+**Why no write can fix it.** Let the head hold bytes X, and let any series of requests close it, each with any condition on the bytes. A rollback puts X back. Delivered again, in order, each request meets the bytes that it met before, and succeeds.
+The store then holds exactly what it held before the rollback, so a reader must give the same answer. A second write only doubles the requests that must be repeated. A date or an ETag that counts writes would tell, but a copy of the store changes those, and would put every tag in doubt.
+
+That leaves not writing the head. Then earlier releases go on serving the old version, with no fault at all, or a person must edit each such tag in every bucket: see [the design](../one-writer-of-tags.md#closing-the-old-head). Our own retries are safe, since each has another note.
 
 **Test.** `python/tests/sources/test_tag_histories.py::test_a_conditional_write_that_lands_twice_hides_no_rollback` is expected to fail.

@@ -7,6 +7,11 @@ Status: open
 
 **Cause.** The second was decided without the first, and readers had stopped waiting for it.
 
-**Why it is open.** Readers cannot write, and a request cannot be recalled. So they must either wait for ever, which was [B113](B113-two-killed-tags-take-the-tag-down.md), or guess. A store that honours conditional writes could close it: see [the design](../fenced-moves.md).
+**Tried, and failed.** [A patch](../history-by-dates.patch) lists a move that was passed over if, by the store's dates, readers had stopped waiting before its rival landed.
+With the readers' wait set to 0, so that every race counts as stalled, the seeded test of orders then failed at six seeds of at most 80. Without the patch, at that same wait, it passed all 80.
+The rival was decided without that move. So the history then has changes that nobody asked for, and `--back` and `untag` give answers that fit no order. Hiding the move is the lesser harm.
+
+**Not built.** Readers cannot write, and a request cannot be recalled, so they must wait for ever ([B113](B113-two-killed-tags-take-the-tag-down.md)), guess, or take only moves that have a second file to confirm them.
+With the last, 0.4.0's agents would serve a killed command's move that our `gc` does not count. Writes that must create their file could close it too, in stores that honour them: see [the design](../fenced-moves.md).
 
 **Test.** `python/tests/sources/test_tag_histories.py::test_the_history_has_a_move_that_showed_while_its_rival_was_stalled` is expected to fail.

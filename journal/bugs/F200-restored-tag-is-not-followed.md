@@ -9,4 +9,8 @@ Status: open
 
 **Tried.** Following any answer of a store that had agreed with the fleet. One stale answer then took the tag back on every node (F128).
 
+**Why no rule can have both.** A replica that is stale for some time gives just the answers that a restored store gives in that time, to every node that reads it. So a rule that follows a restore after any wait also takes production back behind a replica that is stale for as long. That is worse, since the fleet now keeps a move that was confirmed. Only the operator knows which it is, and `apply` says so.
+
+Until the restored tag has had as many moves as it lost, new moves are not followed either. Their dates could tell them from a stale replica's, if movers' clocks agree. That has not been tried.
+
 **Test.** `test_a_declared_tag_is_followed_to_where_a_restore_has_put_it`.

@@ -119,6 +119,25 @@ async fn a_mount_that_is_always_slow_to_open_is_read_once() {
     assert_eq!(reads.try_iter().count(), 1);
 }
 
+#[tokio::test]
+async fn an_open_that_comes_late_is_not_made_again() {
+    let (mount, (began, opens)) = (Mount::new(), std::sync::mpsc::channel());
+    let (release, late) = std::sync::mpsc::channel::<()>();
+    let late = Arc::new(parking_lot::Mutex::new(late));
+    let attempt = || {
+        let (began, late) = (began.clone(), late.clone());
+        let open = move |_: &_| Ok((began.send(()), late.lock().recv()));
+        mount.call("file".into(), STALL_TIMEOUT, open, |_, _| Ok(()))
+    };
+    attempt().await.unwrap_err();
+    drop(release);
+    while attempt().await.is_err() {
+        tokio::time::sleep(STALL_TIMEOUT).await;
+    }
+    let is_once = opens.try_iter().count() == 1;
+    chainload_abilities::known_bug("B400", "it is made again", || assert!(is_once, "it is made again"));
+}
+
 #[test]
 fn a_file_that_hangs_keeps_no_other_from_being_read() {
     let (Mount { watchdog, .. }, (_release, stuck)) = (Mount::new(), std::sync::mpsc::channel::<()>());
