@@ -14,7 +14,7 @@ use chainload_client::{
     command::{Action, Outcome},
 };
 use chainload_model::Digest;
-use chainload_registry::{Registry, Wishes};
+use chainload_registry::{FleetId, Registry, Wishes};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -188,7 +188,9 @@ impl Orders {
             }
             wanted.clone()?
         };
-        let (cache, fleet) = (self.cache.manage(), self.registry.fleet_id()?.0);
+        // An agent with no registry may draw another id at each start.
+        let id_of = |fleet: FleetId| if self.registry.is_shared() { fleet.0 } else { 0 };
+        let (cache, fleet) = (self.cache.manage(), id_of(self.registry.fleet_id()?));
         let trouble = cache.pins_trouble().filter(|it| !matches!(it, ManageError::StateFails(..)));
         let is_all = cache.sees_every_copy();
         let (copies, pins) = (cache.versions().into_iter(), cache.operators_pins());
@@ -200,7 +202,7 @@ impl Orders {
         }));
         let duties = match trouble {
             None => self.marks.change(|it| {
-                it.begin_at(self.registry.remembered_number().map(|(fleet, number)| (fleet.0, number)));
+                it.begin_at(self.registry.remembered_number().map(|(fleet, number)| (id_of(fleet), number)));
                 it.review(fleet, &wanted, &self.me, &held, is_all)
             }),
             Some(_) => {

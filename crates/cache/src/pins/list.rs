@@ -156,8 +156,14 @@ impl List {
                     self.pin_as_declared(digest, name, meanwhile.clock)
                 }
                 None if meanwhile.unpinned_here.get(&digest) != Some(at) => {}
+                // It may be from an earlier boot. A wrong date only keeps a pin.
+                None if self.commands.get(&digest).is_some_and(|it| it.0 >= *at) => {}
                 name => self.command(digest, name, meanwhile.clock),
             }
+        }
+        // They bear its stamps.
+        for (id, folder) in &meanwhile.folders {
+            self.folders.entry(*id).or_insert(folder.clone());
         }
         if !meanwhile.commands.is_empty() {
             self.given = meanwhile.began.map(|began| (began, meanwhile.clock.max(given)));
@@ -337,4 +343,18 @@ fn a_list_that_gives_way_leaves_declared_pins_declared_and_an_operators_as_they_
     [old, new, operators].into_iter().for_each(|it| list.pin_as_declared(it, "m".into(), 10));
     list.give_way_to(true_one);
     assert_eq!((Vec::from_iter(list.declared_pins()), list.pins().count()), (vec![old, new], 3));
+}
+
+#[test]
+fn an_unpin_that_has_lain_beneath_the_mount_ends_no_later_pin() {
+    let [earlier, later] = [1, 2].map(|it| Digest([it; 32]));
+    let (mut true_one, mut list) = (List::default(), List::default());
+    true_one.command(earlier, Some("m".into()), 1);
+    for digest in [earlier, later] {
+        list.command(digest, None, 10);
+        list.note_unpinned_here(digest);
+    }
+    true_one.command(later, Some("m".into()), 20);
+    list.give_way_to(true_one);
+    assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [later]);
 }

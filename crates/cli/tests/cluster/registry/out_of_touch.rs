@@ -71,3 +71,23 @@ fn a_node_that_was_paused_pins_before_a_waiting_reader_can_evict() -> Result<()>
     assert_eq!(cached(&cluster, 1, &kept)["pinned"], true);
     Ok(())
 }
+
+#[test]
+fn a_node_that_has_started_twice_with_no_registry_obeys_the_eviction_that_it_missed() -> Result<()> {
+    let (cluster, _gate, agent) = pair()?;
+    let model = held_by(&cluster, &[0, 1])?;
+    printed(&cluster, 1, &["pin", &model.reference])
+        .and_then(|_| printed(&cluster, 1, &["unpin", &model.reference]))?;
+    drop(agent);
+    for _ in 0..2 {
+        let mut alone = start_with(&cluster, 1, &[("--etcd", "")])?;
+        printed(&cluster, 1, &["status"])?;
+        // It has looked at its record once a command has returned.
+        outcome(&cluster, 1, &["unpin", &format!("other@{:064}", 0)])?;
+        kill_process(Pid::from_child(&alone.0), Signal::TERM)?;
+        alone.exit_code()?;
+    }
+    outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
+    cluster.start_agents([1])?;
+    wait_until("it has obeyed", || cached(&cluster, 1, &model).is_null())
+}

@@ -176,6 +176,25 @@ fn a_state_folder_that_is_mounted_late_keeps_its_pins_and_gains_those_from_meanw
 }
 
 #[test]
+fn a_restart_before_a_late_mount_loses_no_pin_and_fails_no_command() -> Result<()> {
+    let host = Host::new()?;
+    let ([early, late], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(&[STATE])?);
+    host.load(&early).and_then(|_| host.must(&["pin", &early]))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
+    let agent = host.agent(&[STATE])?;
+    host.load(&late).and_then(|_| host.must(&["pin", &late]))?;
+    drop(agent);
+    let agent = host.agent(&[STATE])?;
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back", || is_pinned(&host, &early))?;
+    host.must(&["pin", &early])?;
+    let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
+    assert!(is_pinned(&host, &early) && is_pinned(&host, &late));
+    Ok(())
+}
+
+#[test]
 fn an_unpin_from_before_a_late_mount_stands() -> Result<()> {
     let host = Host::new()?;
     let ([kept, freed], agent) =
