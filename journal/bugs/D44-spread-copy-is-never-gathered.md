@@ -1,5 +1,5 @@
 # D44. A spread copy is refused for ever, though one tier has room again
-Status: fixed
+Status: open
 
 **Found by** a separate test of the agents, by a model.
 
@@ -8,13 +8,13 @@ Another reader ended and was evicted, but every retry was refused too, for the 1
 
 **Cause.** A reader cannot say that it needs one tier, so it refuses the copy only after the load. On each retry `RoomPlan::admit` finds that copy cached, and leaves it where it is.
 
-**Fix.** Such readers now say `one_tier` when they ask. If the copy is idle, no load is queued, and the planner finds room for it in one tier, the agent evicts it, and the load begins anew.
+**Tried, and undone** (54db652f). Such a reader said `one_tier` when it asked, and the agent evicted an idle spread copy if the planner found room for it in one tier. Both tests passed.
+But a separate test moved the tag while storage was down: the node's only copy, which a rollout had staged, was destroyed, and a plain `run` then waited for storage. That is worse than the bug. It also did nothing beside a pin or a queued rollout.
+So the copy must be gathered, and not fetched again. Two whole copies would then have their homes in RAM, and the version's path, which goes to "the highest", needs a new rule first.
 
-| other option | why not |
-| --- | --- |
-| The reader evicts the copy itself. | It may lack the right to, an eviction also ends rollouts, and while no tier has room each retry would fetch the version again. |
-| Gather the copy into a new one. | Not built. Two whole copies would have their homes in RAM, and the version's path goes to "the highest", so readers could move it back and forth between a folder and a FUSE mount. |
+**Other options.** Both refusals say to evict the version, which works.
 
-**Tests.** `test_a_spread_version_is_followed_once_one_tier_has_room` and `volumes::defaults::a_version_that_was_spread_is_mounted_once_one_tier_has_room`, which were the expected failures.
+- The reader could evict the copy itself. But it may lack the right to, an eviction also ends rollouts, and while no tier has room each retry would fetch the version again.
+- A load could ask for one tier, and the cache could then gather a copy that nobody holds, as it does for `--tier accel`. That is the right fix. It needs a new placement in the socket protocol and in admission, which was too much just before 0.4.0. The accelerator tier is off by default.
 
-**Cost.** A new field in the socket's `load`, which an older agent ignores. The version comes again, from disk or the network. One that is pinned, or has another reader, stays spread.
+**Tests.** `test_a_spread_version_is_followed_once_one_tier_has_room` in `python/tests/test_changing_leases.py`, and `volumes::defaults::a_version_that_was_spread_is_mounted_once_one_tier_has_room`, are expected to fail. Each also shows that an eviction cures it.

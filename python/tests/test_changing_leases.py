@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import Agent, Cluster, make_mutable, require, wait_until
+from conftest import Agent, Cluster, known_bug, make_mutable, require, wait_until
 
 import chainload
 
@@ -113,10 +113,11 @@ def test_a_spread_version_is_followed_once_one_tier_has_room(cluster: Cluster, i
         return wait_until(lambda: follower.calls() == [second])
     # Six more tries take 6 s, so the last of them begins after the room was made.
     said = (it for it in follower.run.stderr if "warning" in it or "has taken" in it)
-    for _ in range(6):
-        if "has taken" in (last := next(said)):
-            break
-    assert follower.calls() == [second], last
+    with known_bug("D44", "lies in two memory tiers"):
+        for _ in range(6):
+            if "has taken" in (last := next(said)):
+                break
+        assert follower.calls() == [second], last
 
 
 def test_a_later_version_is_kept_for_what_outlives_run(cluster: Cluster) -> None:

@@ -158,6 +158,14 @@ def test_a_load_queues_for_a_lease_beside_another_programs_files(cluster: Cluste
     assert reader.wait() == 0
 
 
+def test_a_half_cached_version_that_lacks_real_room_gives_75_too(cluster: Cluster) -> None:
+    agent, halved = with_less_ram_than_its_cap(cluster), publish(cluster, "b", 10, 10)
+    assert starts(agent, halved, "--only=f0")
+    with chainload.open(publish(cluster, "a", 16), socket=agent.socket):
+        assert agent.command("run", halved, "--no-wait", "--", "true").returncode == 75
+    assert starts(agent, halved)
+
+
 def test_a_load_that_is_too_large_for_the_file_system_takes_no_page(cluster: Cluster, held) -> None:
     agent, large = with_less_ram_than_its_cap(cluster, store=held.url), {"w.bin": os.urandom(40 << 20)}
     words = ["run", cluster.publish("a", large), "--timeout=20", "--", "true"]

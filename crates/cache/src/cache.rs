@@ -17,7 +17,6 @@ use crate::{
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, review::Review},
     leases::closing,
-    ledger::need::Asker,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
         entry::STAGED_SECONDS,
@@ -224,13 +223,6 @@ impl Cache {
         while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_TIMEOUT {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// For a reader that cannot use a spread copy. Its load then begins anew, in one tier.
-    pub fn evict_if_spread_in_vain(&self, version: Digest) {
-        let mut ledger = self.ledger();
-        ledger.refresh_for(|it| it == version);
-        ledger.spread_in_vain(version).into_iter().for_each(|id| _ = ledger.evict(id, Asker::Reader));
     }
 
     /// Whether any version is leased.

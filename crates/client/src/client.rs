@@ -53,8 +53,6 @@ pub struct LoadOptions {
     // agent look again at what is leased. See journal/bugs/H4b-compile-cache-defeats-drains.md.
     /// The caller has leases on these versions already, so it is not held back for a load that waits for them.
     pub has_lease: bool,
-    /// The caller cannot use a version that is spread over two tiers. An idle one is loaded anew, if one tier now has room.
-    pub one_tier: bool,
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
     // With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since with no gate a

@@ -39,9 +39,6 @@ pub enum Request {
         /// The client has leases on these versions already.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_lease: bool,
-        /// It cannot use a spread copy.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        one_tier: bool,
         /// Be ready once every file but the weights is there.
         #[serde(default)]
         early: bool,

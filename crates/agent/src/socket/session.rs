@@ -134,10 +134,7 @@ impl Session<'_> {
             agent.access.require_admin(self.client).await?;
         }
         match request {
-            Request::Load { model, tier, no_wait, has_lease, one_tier, early, knows_gate, with, part } => {
-                if one_tier {
-                    agent.loader.cache.evict_if_spread_in_vain(model.digest);
-                }
+            Request::Load { model, tier, no_wait, has_lease, early, knows_gate, with, part } => {
                 // 0.2.0's own clients take a gated version for whole, so they would hang if its load failed, and
                 // miss files if the gate died. They name no release, but always spell out these fields.
                 let may_be_old = !knows_gate && no_wait.is_some() && (with.is_some() || tier.is_some());

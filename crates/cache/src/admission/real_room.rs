@@ -54,15 +54,17 @@ pub(super) fn check_real_room<M: TierBackend>(
             continue;
         }
         let plan = ledger.plan(demand.placement, demand.asker(ledger));
-        let held = |is_so: fn(Hold) -> bool| -> Space {
-            plan.candidates.iter().filter(|it| is_so(it.hold)).map(|it| it.space).sum()
-        };
-        let idle = copies()
-            .filter(|(version, it)| !demand.wants(version.model.digest) && plan.may_evict(it.replica.id));
-        let idle = ledger.imminent() + idle.map(|(_, it)| it.charge).sum();
+        let (idle, staying): (Vec<_>, Vec<_>) = copies()
+            .partition(|(version, it)| !demand.wants(version.model.digest) && plan.may_evict(it.replica.id));
+        let [idle, staying] = [idle, staying].map(|it| it.iter().map(|(_, it)| it.charge).sum::<Space>());
+        let idle = idle + ledger.imminent();
         // Pages that are not ours may be on their way back, which is no reason to refuse a load.
-        let is_crowded = file_system.share_of(growth + held(|it| it != Hold::Free)) > file_system.size_bytes;
-        let in_use = held(|it| matches!(it, Hold::Kept(Obstacle::Leased | Obstacle::Loading)));
+        let is_crowded = file_system.share_of(growth + staying) > file_system.size_bytes;
+        let in_use = plan
+            .candidates
+            .iter()
+            .filter(|it| matches!(it.hold, Hold::Kept(Obstacle::Leased | Obstacle::Loading)));
+        let in_use: Space = in_use.map(|it| it.space).sum();
         let waits_for_leases = (is_crowded || !demand.no_wait)
             && !demand.has_lease
             && file_system.has_room(growth, idle + in_use);

@@ -2,16 +2,13 @@
 
 use std::cmp::Reverse;
 
-use chainload_model::Digest;
-
 use crate::{
     Obstacle, Placement, Tier,
     ledger::{
         Found, Ledger,
         backend::{PendingRemoval, TierBackend},
-        contents::ReplicaId,
         need::{Asker, Keep, Reason, staged_rank},
-        plan::{Candidate, Hold, Need, RoomPlan},
+        plan::{Candidate, Hold, RoomPlan},
         ranking::LOWEST,
     },
     space::Space,
@@ -57,16 +54,6 @@ impl<M: TierBackend> Ledger<M> {
             may_spread: self.tiers.can_spread(),
             copy_budget_bytes: u64::MAX,
         }
-    }
-
-    /// An idle copy that lies in both memory tiers, though a load would now get room for it in one.
-    pub(crate) fn spread_in_vain(&self, version: Digest) -> Option<ReplicaId> {
-        let entry =
-            self.versions.get(&version)?.in_memory().find(|it| it.replica.layout.tiers().count() > 1)?;
-        let plan = RoomPlan { may_spread: false, ..self.plan(Placement::Memory, Asker::Reader) };
-        let anew = Need { sizes: &entry.sizes_of_a_copy(), cached: None, held: None };
-        let would_enter = self.queue.length() == 0 && plan.wait_for(&[anew], Placement::Memory).is_none();
-        (entry.is_ready() && plan.may_evict(entry.replica.id) && would_enter).then_some(entry.replica.id)
     }
 
     /// Whether a rollout wants some of it in the accelerator.

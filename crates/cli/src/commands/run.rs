@@ -168,9 +168,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tier: Some(args.tier),
         no_wait: args.no_wait,
         timeout: time_left(),
+        has_lease: false,
         early: args.early,
         part: part.or(split),
-        ..LoadOptions::default()
     };
     let mut caches = CompileCaches::new(args.compile_cache, client.clone());
     let mut leases = loop {

@@ -103,7 +103,6 @@ impl Client {
             no_wait: Some(options.no_wait),
             has_lease: options.has_lease
                 || !self.is_for_others && with.is_empty() && own_leases::include_a_part_of(model.digest),
-            one_tier: options.one_tier,
             early: options.early,
             knows_gate: options.early,
             with: Some(with.into()),

@@ -88,7 +88,7 @@ impl OnChange {
             let is_gated = lease.check_order().accept().gates_sign_of_life().is_some();
             ensure!(
                 !is_gated,
-                "{} lies in two memory tiers; make room for it in one, or restart",
+                "{0} lies in two memory tiers; make room for it in one and run `chainload evict {0}`, or restart",
                 wanted.short()
             );
             let version = Version::new(wanted, &lease);
@@ -117,8 +117,7 @@ impl OnChange {
         let (mut wanted, mut looked) = (Some(wanted), Instant::now());
         let (mut held_bytes, mut gained) = (0, looked);
         // A load that queued for our own lease would wait for ever, and hold up others.
-        let options =
-            LoadOptions { tier: Some(self.tier), no_wait: true, one_tier: true, ..LoadOptions::default() };
+        let options = LoadOptions { tier: Some(self.tier), no_wait: true, ..LoadOptions::default() };
         let lease = agent.load(model, &options, |progress| {
             if progress.held_bytes > held_bytes {
                 (held_bytes, gained) = (progress.held_bytes, Instant::now());
