@@ -8,9 +8,9 @@ Status: open
 **Cause.** A version's path is a symbolic link, and those tools do not follow their argument.
 
 **Fixed for `{}`.** Where it is a whole argument of `cp`, `du`, `find` or `tar`, `run` ends it in `/`, or in `/.` for GNU `tar`, which drops a `/`.
-The tool must be the command, or the first word of a command in the script of `sh`, `bash` or `dash`, or of `--on-change`.
+The tool may be in the script of `sh`, `bash`, `dash` or `--on-change`, and may follow a shell's keyword, an assignment or a common wrapper. A separate test found those last cases missing.
 
-**Still open** where `run` cannot know the tool: `$CHAINLOAD_MODEL_DIR`, a script's `$1`, Python's `path`, or `sudo cp`. And for `rsync`, to which any ending means "the contents". Write `/.` after the path.
+**Still open** where `run` cannot know the tool: `$CHAINLOAD_MODEL_DIR`, a script's `$1`, Python's `path`, or an unknown wrapper. And for `rsync`, to which any ending means "the contents". Write `/.` after the path.
 
 **Tried.** We ended `{}` and `$CHAINLOAD_MODEL_DIR` in `/.` for every program, and undid that, since programs go by the path's last word. A separate test found three faults, which a final `/` has too:
 

@@ -10,5 +10,8 @@ Status: fixed
 **Fix.** Where the kernel names no place, they ask the gate about every sleeping thread.
 
 **Tests.** `a_sleeping_thread_may_be_in_a_gate_unless_the_kernel_names_another_place`, in both languages. In the guest, `test_the_gate_knows_a_waiter_that_has_another_id_in_its_container` failed before and passes now.
+The Rust reader was not shown there: in the tests that need a child, that never started early in the guest.
+
+Of the Python tests of early starts that we ran in that guest, two still fail, both cases of `test_so_is_one_whose_gate_dies`. The reader is ended, but says no cause. The emulated watcher is probably slower than the agent's second, which we did not trace.
 
 **Cost.** On such a kernel, a Rust reader asks the gate about each of its sleeping threads once a second, until the version is whole.

@@ -205,8 +205,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let held = || versions.iter().zip(&leases);
     let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
-    let words: Vec<_> =
-        args.command.iter().map(|word| substitute(&args.command[0], word, &directories)).collect();
+    let program = words::program_of(args.command.iter().map(|it| it.as_encoded_bytes()));
+    let words: Vec<_> = args.command.iter().map(|word| substitute(program, word, &directories)).collect();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());

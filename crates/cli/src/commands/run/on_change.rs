@@ -140,7 +140,7 @@ impl OnChange {
 
     fn call(&self, Version { model, path, .. }: &Version) -> anyhow::Result<()> {
         let variables = [("CHAINLOAD_MODEL_DIR", path.into()), ("CHAINLOAD_MODEL", model.to_string().into())];
-        let status = runner::run(&substitute(SHELL.as_ref(), &self.command, &[("", path)]), variables)?;
+        let status = runner::run(&substitute(b"sh", &self.command, &[("", path)]), variables)?;
         let status = status.map_or("a signal".into(), |it| it.to_string());
         ensure!(status == "0", "the command of --on-change ended with {status} for {}", model.short());
         output::note(format_args!("the command of --on-change has taken {model}"));

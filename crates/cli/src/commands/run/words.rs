@@ -40,10 +40,12 @@ impl FromStr for Labelled {
 /// A model's path is a symbolic link, which these tools follow only with this after it. No ending suits every program:
 /// engines go by the path's last word, and `rsync` takes another meaning from it.
 const ENDINGS: [(&str, &str); 4] = [("cp", "/"), ("du", "/"), ("find", "/"), ("tar", "/.")];
+/// What may stand before a command.
+const PREFIXES: &str = "! { command do elif else env exec if nice nohup sudo then time timeout until while";
 
 /// Puts each directory in place of its `{label}`, in a word of `program`'s. `{{}}` is a plain `{}`, and other braces stay
 /// as they are.
-pub fn substitute(program: &OsStr, word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
+pub fn substitute(program: &[u8], word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
     let (mut result, mut rest) = (OsString::new(), word.as_bytes());
     while let Some(at) = rest.iter().position(|&byte| byte == b'{') {
         let (before, after) = (&rest[..at], &rest[at + 1..]);
@@ -62,18 +64,42 @@ pub fn substitute(program: &OsStr, word: &OsStr, directories: &[(&str, &Path)]) 
     result
 }
 
+/// The name of the program that these words start, behind any prefixes, assignments, flags and durations.
+pub fn program_of<'a>(words: impl IntoIterator<Item = &'a [u8]>) -> &'a [u8] {
+    let is_no_program = |name: &[u8]| {
+        name.first().is_none_or(|it| *it == b'-' || it.is_ascii_digit())
+            || PREFIXES.split(' ').any(|it| it.as_bytes() == name)
+    };
+    let names = words.into_iter().filter(|it| !it.contains(&b'='));
+    names.flat_map(|it| it.rsplit(|it| *it == b'/').next()).find(|it| !is_no_program(it)).unwrap_or_default()
+}
+
 /// For a directory between these two pieces of a word. Only one that is a whole argument of a tool's has any.
-fn ending(program: &OsStr, before: &[u8], after: &[u8]) -> &'static str {
-    let name = |it: &[u8]| String::from_utf8_lossy(it).rsplit('/').next().unwrap_or_default().to_owned();
-    let tool = match &*name(program.as_bytes()) {
-        "sh" | "bash" | "dash" if after.first().is_none_or(|it| b" \t\n;&|)\"'".contains(it)) => {
-            let command = before.rsplit(|it| b"\n;&|()`".contains(it)).next().unwrap_or_default();
-            name(command.trim_ascii_start().split(u8::is_ascii_whitespace).next().unwrap_or_default())
+fn ending(program: &[u8], before: &[u8], after: &[u8]) -> &'static str {
+    let command = last_command(before);
+    let tool = match program {
+        b"sh" | b"bash" | b"dash" if after.first().is_none_or(|it| b" \t\n;&|)<>`\"'".contains(it)) => {
+            program_of(command.split(u8::is_ascii_whitespace))
         }
-        tool if before.is_empty() && after.is_empty() => tool.to_owned(),
+        tool if before.is_empty() && after.is_empty() => tool,
         _ => return "",
     };
-    ENDINGS.iter().find(|it| it.0 == tool).map_or("", |it| it.1)
+    ENDINGS.iter().find(|it| it.0.as_bytes() == tool).map_or("", |it| it.1)
+}
+
+/// The simple command in which a piece of a script ends, without what is escaped or in parentheses. Quotes are not heeded.
+fn last_command(script: &[u8]) -> Vec<u8> {
+    let (mut outer, mut command, mut bytes) = (Vec::new(), Vec::new(), script.iter());
+    while let Some(&byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'(' => outer.push(std::mem::take(&mut command)),
+            b')' => command = outer.pop().unwrap_or_default(),
+            b'\n' | b';' | b'&' | b'|' | b'`' => command.clear(),
+            _ => command.push(byte),
+        }
+    }
+    command
 }
 
 /// Whether the word is JSON that a directory in place of `{}` would break, as `{"a":{}}` is. A bare `{}` or `[{}]` is meant for one.
@@ -81,28 +107,35 @@ pub fn is_json_that_would_break(word: &OsStr) -> bool {
     // It may be a flag's value.
     let value = &word.as_bytes()[word.as_bytes().iter().take_while(|it| !b"{[".contains(it)).count()..];
     let is_json = |text: &[u8]| serde_json::from_slice::<serde_json::Value>(text).is_ok();
-    let replaced = substitute("".as_ref(), OsStr::from_bytes(value), &[("", Path::new("/"))]);
+    let replaced = substitute(b"", OsStr::from_bytes(value), &[("", Path::new("/"))]);
     value.contains(&b'"') && is_json(value) && !is_json(replaced.as_bytes())
 }
 
 #[test]
 fn only_known_labels_are_replaced() {
     let directories = [("", Path::new("/{draft}")), ("draft", Path::new("/d"))];
-    let word = substitute("".as_ref(), OsStr::new(r#"{"model":"{draft}"} {} {{}} {other} {"#), &directories);
+    let word = substitute(b"", OsStr::new(r#"{"model":"{draft}"} {} {{}} {other} {"#), &directories);
     assert_eq!(word, r#"{"model":"/d"} /{draft} {} {other} {"#);
 }
 
 #[test]
 fn only_a_tool_that_follows_no_link_gets_an_ending() {
-    let spelt =
-        |program: &str, word: &str| substitute(program.as_ref(), word.as_ref(), &[("", Path::new("/m"))]);
+    let spelt = |command: &str, word: &str| {
+        substitute(program_of(command.split(' ').map(str::as_bytes)), word.as_ref(), &[("", Path::new("/m"))])
+    };
     assert_eq!([spelt("/bin/cp", "{}"), spelt("tar", "{}"), spelt("cp", "{}/a")], ["/m/", "/m/.", "/m/a"]);
     assert_eq!(
-        [spelt("rsync", "{}"), spelt("python", "find {}"), spelt("sh", "{}")],
-        ["/m", "find /m", "/m"]
+        [spelt("rsync", "{}"), spelt("python find", "{}"), spelt("serve", "find {}")],
+        ["/m", "/m", "find /m"]
     );
-    assert_eq!(
-        spelt("sh", "cp -r '{}' {}/a b && serve {}; echo $(find {}) {}\n tar c {}|serve {}"),
-        "cp -r '/m/' /m/a b && serve /m; echo $(find /m/) /m\n tar c /m/.|serve /m"
-    );
+    assert_eq!(spelt("sudo -E timeout 5m env A=/b cp", "{}"), "/m/");
+    for script in [
+        "cp -r '/m/' /m/a b && serve /m; echo $(find /m/) /m\n tar c /m/.|serve /m",
+        "if true; then LC_ALL=C exec cp -r \\\n /m/ a; else { serve /m; }; fi",
+        "tar -cf $(date +%F).tar /m/.; tar c /m/.>t; A=$(which cp) serve /m",
+    ] {
+        let given =
+            script.replace("/m/a", "{}/a").replace("/m/.", "{}").replace("/m/", "{}").replace("/m", "{}");
+        assert_eq!(spelt("sh -c", &given), script);
+    }
 }
