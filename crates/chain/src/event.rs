@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use crate::{
-    Addr, Budget, ConnId, Demand, Directory, Health, Level, Message, Part, Proof, Roll, Source, Ticket,
-    Traffic, Trouble, Want,
+    Addr, Budget, ConnId, Demand, Directory, Health, Level, Message, Part, Proof, Readers, Roll, Source,
+    Ticket, Traffic, Trouble, Want,
 };
 
 #[derive(Clone, Debug)]
@@ -39,7 +39,7 @@ pub enum Event {
     /// See [`Mates`](crate::Mates). Due with each directory.
     FormerMates(Vec<Addr>),
     /// The version's share of those that may read storage.
-    Readers(u32),
+    Readers(Readers),
     Paid(u64),
     Roll(Roll),
     /// Due before every tick.

@@ -24,7 +24,7 @@ mod talk;
 mod timing;
 mod transfer;
 
-pub use chainload_schedule::{Budget, Demand};
+pub use chainload_schedule::{Budget, Demand, Readers};
 pub use directory::{Directory, Level};
 pub use event::{Action, Config, Event, Failure, Inventory, Note, Outcome, Reason, Request};
 pub use health::{Health, Meter, PeakRates, Sample, Traffic, Trouble};

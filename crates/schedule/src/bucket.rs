@@ -2,6 +2,9 @@
 //!
 //! A version has one order open at a time. Orders are served as in self-clocked fair queueing: each is stamped with when it
 //! would end if every version drew at its weight. So a small one passes a large one, and no share is left unused.
+//!
+//! What was paid for during an outage is read all at once, and a starved load reads without paying. So the bucket also hears
+//! what has been drawn from storage, and fills slowly while that is ahead of the cap.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,10 +12,18 @@ use std::{collections::BTreeMap, time::Duration};
 const BURST: f64 = 0.5;
 /// No order goes last for longer. One slow reader may be all that has stalled its version, and the others need a chunk to show it.
 const LONGEST_LAST: Duration = Duration::from_secs(5);
+/// Reports come in batches, so what is drawn may be ahead by so many seconds of the cap, and two orders. More than the second is forgiven.
+const AHEAD: (f64, f64) = (0.5, 10.0);
+/// The share of the cap at which the bucket then fills. Those who pay must get on, whatever others draw.
+const OVERDRAWN: f64 = 0.2;
 
 pub struct Bucket<K> {
     /// What it lacks of being full. Only while an order waits can this be negative, which saves up for a large one.
     lack: f64,
+    /// What has been drawn beyond the cap.
+    ahead: f64,
+    /// Of the orders since it was idle.
+    largest: f64,
     filled: Duration,
     /// The stamp of the last order that was served.
     clock: f64,
@@ -34,6 +45,8 @@ impl<K> Default for Bucket<K> {
     fn default() -> Self {
         Self {
             lack: 0.0,
+            ahead: 0.0,
+            largest: 0.0,
             filled: Duration::ZERO,
             clock: 0.0,
             orders: BTreeMap::new(),
@@ -44,13 +57,25 @@ impl<K> Default for Bucket<K> {
 
 impl<K: Ord + Copy> Bucket<K> {
     pub fn order(&mut self, key: K, bytes: u64, weight: f64, now: Duration) {
-        if self.is_idle() {
-            *self = Self { filled: now, ..Self::default() };
-        }
+        self.wake(now);
+        self.largest = self.largest.max(bytes as f64);
         let length = bytes as f64 / weight;
         let stamp = (self.stamps.get(&key).unwrap_or(&self.clock) + length).max(self.clock);
         self.stamps.insert(key, stamp);
         self.orders.insert(key, Order { bytes, length, stamp, since: now });
+    }
+
+    pub fn handle_drawn(&mut self, bytes: u64, now: Duration) {
+        if bytes > 0 {
+            self.wake(now);
+            self.ahead += bytes as f64;
+        }
+    }
+
+    fn wake(&mut self, now: Duration) {
+        if self.is_idle() {
+            *self = Self { filled: now, ..Self::default() };
+        }
     }
 
     pub fn withdraw(&mut self, key: K) {
@@ -63,7 +88,7 @@ impl<K: Ord + Copy> Bucket<K> {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.orders.is_empty() && self.lack == 0.0
+        self.orders.is_empty() && self.lack == 0.0 && self.ahead == 0.0
     }
 
     /// Returns the orders that are now paid. One that `goes_last` gets only what nobody else wants.
@@ -73,7 +98,11 @@ impl<K: Ord + Copy> Bucket<K> {
         goes_last: impl Fn(K) -> bool,
         now: Duration,
     ) -> Vec<(K, u64)> {
-        self.lack -= bytes_per_second * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
+        let due = bytes_per_second * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
+        let (usual, most) = (bytes_per_second * AHEAD.0, bytes_per_second * AHEAD.1);
+        self.ahead = (self.ahead - due).clamp(0.0, most + self.largest * 2.0);
+        self.lack -= if self.ahead > usual + self.largest * 2.0 { due * OVERDRAWN } else { due };
+        self.lack = self.lack.max(-self.largest);
         let mut queue = Vec::from_iter(
             self.orders
                 .iter()

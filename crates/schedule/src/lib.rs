@@ -1,11 +1,12 @@
 //! How the fleet's one [`Budget`] for storage is shared among all the versions that are being read. It does no I/O.
 //!
 //! A [`Schedule`] keeps account of what each version has read. `turns.rs` says which versions read at all, `order.rs` how
-//! many readers each gets, and `width.rs` how many one version can keep busy. `bucket.rs` pays for their reads under a cap.
-//! All of it is rebuilt within a second or two.
+//! many readers each gets, `width.rs` how many one version can keep busy, and `slots.rs` when those may begin. `bucket.rs`
+//! pays for their reads under a cap. All of it is rebuilt within a second or two.
 
 mod bucket;
 mod order;
+mod slots;
 mod turns;
 mod width;
 
@@ -14,6 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 use self::{
     bucket::Bucket,
     order::Job,
+    slots::Claim,
     turns::{Taker, Turn},
     width::Width,
 };
@@ -47,12 +49,25 @@ pub struct Demand {
     pub left_bytes: u64,
     /// From storage, so far.
     pub read_bytes: u64,
+    /// The same under a cap, but at each chunk's true size, and with what was read without a grant.
+    pub drawn_bytes: u64,
     /// The most that could be reading it now.
     pub readers: u32,
     /// One reader could have all of it in flight at once.
     pub is_brief: bool,
     /// Those that have been granted reads of it, and have yet to end them. That follows its share, but late.
     pub reading: u32,
+    /// Those of them that will be granted no more.
+    pub leaving: u32,
+}
+
+/// What a version is given.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Readers {
+    /// How many its plans are to name. With none it must wait.
+    pub share: u32,
+    /// The most that may be reading at once, with those that are leaving.
+    pub slots: u32,
 }
 
 pub struct Schedule<K> {
@@ -63,6 +78,8 @@ pub struct Schedule<K> {
     width: Width,
     reviewed: Duration,
     is_due: bool,
+    /// Some version waits for a turn or a slot.
+    is_short: bool,
 }
 
 struct Version {
@@ -74,18 +91,19 @@ struct Version {
     floor: u64,
     /// When it last read a chunk, or had no turn.
     progressed: Duration,
+    /// When it last read a chunk, or had nobody reading.
+    delivered: Duration,
     turn: Turn,
     usage: width::Usage,
-    /// Its readers.
-    told: Option<u32>,
+    told: Option<Readers>,
     /// Its share of the cap, while all want theirs.
     weight: f64,
 }
 
 impl<K> Default for Schedule<K> {
     fn default() -> Self {
-        let (versions, read_bytes, bucket, width, reviewed, is_due) = Default::default();
-        Self { versions, read_bytes, bucket, width, reviewed, is_due }
+        let (versions, read_bytes, bucket, width, reviewed, is_due, is_short) = Default::default();
+        Self { versions, read_bytes, bucket, width, reviewed, is_due, is_short }
     }
 }
 
@@ -105,6 +123,7 @@ impl<K: Ord + Copy> Schedule<K> {
             since: now,
             floor: 0,
             progressed: now,
+            delivered: now,
             turn,
             usage: width::Usage::default(),
             told: None,
@@ -115,13 +134,19 @@ impl<K: Ord + Copy> Schedule<K> {
         let read = demand.read_bytes.saturating_sub(old.read_bytes);
         if read > 0 {
             version.progressed = now;
+            version.turn.handle_chunk();
         }
+        if read > 0 || old.reading == 0 {
+            version.delivered = now;
+        }
+        self.bucket.handle_drawn(demand.drawn_bytes.saturating_sub(old.drawn_bytes), now);
         version.usage.bytes += read as f64;
         self.read_bytes = self.read_bytes.saturating_add(read);
         let shape = |it: Demand| (it.readers, it.is_brief, it.is_prefetch, it.left_bytes == 0);
-        self.is_due |= version.told.is_none()
+        let lacks_slots = |told: Readers| told.slots < version.claim(told.share, now).needed();
+        self.is_due |= version.told.is_none_or(|it| old.leaving < demand.leaving && lacks_slots(it))
             || shape(old) != shape(demand)
-            || (old.reading > 0 && demand.reading == 0 && !version.turn.is_on());
+            || (self.is_short && demand.leaving < old.leaving);
     }
 
     pub fn len(&self) -> usize {
@@ -151,8 +176,8 @@ impl<K: Ord + Copy> Schedule<K> {
         self.bucket.pay(bytes_per_second, |key| self.versions[&key].is_stalled(now), now)
     }
 
-    /// Shares out so many readers, and returns the shares that have changed. A version with none must wait.
-    pub fn review(&mut self, budget: u32, now: Duration) -> Vec<(K, u32)> {
+    /// Shares out so many readers, and returns what has changed.
+    pub fn review(&mut self, budget: u32, now: Duration) -> Vec<(K, Readers)> {
         let seconds = (now - std::mem::replace(&mut self.reviewed, now)).as_secs_f64();
         self.is_due = false;
         let mut all = Vec::from_iter(self.versions.iter_mut().filter(|(_, it)| it.demand.left_bytes > 0));
@@ -170,9 +195,11 @@ impl<K: Ord + Copy> Schedule<K> {
         let is_urgent = |it: &Version| !it.demand.is_prefetch && !it.demand.is_brief && !it.is_stalled(now);
         let for_rollouts =
             if all.iter().any(|(_, it)| is_urgent(it)) { (budget / PREFETCH_SHARE).max(1) } else { budget };
+        let taken = all.iter().map(|(_, it)| it.claim(it.turn.is_on().into(), now).taken());
+        let free = taken.fold(budget * 2, u32::saturating_sub);
         let mut takers =
             Vec::from_iter(all.iter_mut().map(|(_, it)| Taker { demand: it.demand, turn: &mut it.turn }));
-        let mut room = turns::deal(&mut takers, budget, for_rollouts, now);
+        let mut room = turns::deal(&mut takers, budget, free, for_rollouts, now);
 
         let must_yield = all.iter().any(|(_, it)| it.turn.is_on() && is_urgent(it));
         let (on, off): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, it)| it.turn.is_on());
@@ -197,16 +224,25 @@ impl<K: Ord + Copy> Schedule<K> {
             }
         }
         shares.sort_by_key(|it| it.0);
-        let tell = |(&key, it, readers): (&K, &mut Version, u32)| {
+        let claims = Vec::from_iter(shares.iter().map(|(_, it, share)| it.claim(*share, now)));
+        let slots = slots::deal(&claims, budget);
+        self.is_short = claims.iter().zip(&slots).any(|(it, &slots)| it.share == 0 || slots < it.needed());
+        let tell = |((&key, it, share), slots): ((&K, &mut Version, u32), u32)| {
+            let readers = Readers { share, slots };
             (it.told.replace(readers) != Some(readers)).then_some((key, readers))
         };
-        shares.into_iter().filter_map(tell).collect()
+        shares.into_iter().zip(slots).filter_map(tell).collect()
     }
 }
 
 impl Version {
     fn is_stalled(&self, now: Duration) -> bool {
         self.progressed + STALLED < now
+    }
+
+    fn claim(&self, share: u32, now: Duration) -> Claim {
+        let Demand { reading, leaving, .. } = self.demand;
+        Claim { share, reading, leaving, is_hung: reading > 0 && self.delivered + turns::LONGEST_WAIT < now }
     }
 
     /// `read_bytes` is the schedule's.

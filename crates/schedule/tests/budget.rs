@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chainload_schedule::{Demand, Schedule};
+use chainload_schedule::{Demand, Readers, Schedule};
 use fastrand::Rng;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -13,14 +13,14 @@ fn draw(rng: &mut Rng) -> Demand {
 }
 
 fn review(schedule: &mut Schedule<usize>, whole: u32, shares: &mut [u32], now: Duration) {
-    schedule.review(whole, now).into_iter().for_each(|(at, share)| shares[at] = share);
+    schedule.review(whole, now).into_iter().for_each(|(at, it)| shares[at] = it.share);
 }
 
 fn readers_of(budget: u32, demands: &[Demand]) -> Vec<u32> {
     let mut schedule = Schedule::default();
     demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), Duration::ZERO));
     let shares = schedule.review(budget, Duration::ZERO);
-    shares.iter().map(|&(_, share)| share).collect()
+    shares.iter().map(|(_, it)| it.share).collect()
 }
 
 #[test]
@@ -54,6 +54,80 @@ fn shares_keep_to_the_budget_and_use_all_of_it() {
 }
 
 #[test]
+fn readers_at_work_keep_to_twice_the_budget_however_permits_move() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..300 {
+        let (budget, count) = (rng.u32(1..40), rng.usize(1..60));
+        let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
+        let (mut schedule, mut given) = (Schedule::default(), vec![Readers::default(); count]);
+        let mut had_turn = vec![0; count];
+        for step in 0..80 {
+            demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), STEP * step));
+            schedule.review(budget, STEP * step).into_iter().for_each(|(at, it)| given[at] = it);
+            // A turn that is owed goes beyond the budget.
+            if had_turn.iter().any(|last| step - last >= 16) {
+                assert!(count > budget as usize, "one of {count} has had no turn at {budget}");
+                break;
+            }
+            assert!(given.iter().map(|it| it.slots).sum::<u32>() <= budget * 2);
+            for ((demand, given), had_turn) in demands.iter_mut().zip(&given).zip(&mut had_turn) {
+                assert!(given.slots >= demand.reading.max(given.share.min(1)));
+                let kept = rng.u32(..=(demand.reading - demand.leaving).min(given.share));
+                demand.leaving = rng.u32(..=demand.reading - kept);
+                demand.reading = (demand.leaving + given.share).min(given.slots);
+                demand.read_bytes += u64::from(demand.reading);
+                *had_turn = if given.share > 0 { step + 1 } else { *had_turn };
+            }
+        }
+    }
+}
+
+/// Versions come and go, with any demands, and order chunks of any size.
+#[test]
+fn any_number_of_versions_keep_to_the_cap_between_any_two_moments() {
+    let mut rng = Rng::with_seed(1);
+    for _ in 0..300 {
+        let (budget, cap, count) = (rng.u32(1..40), rng.u64(1000..1 << 40), rng.usize(1..60));
+        let mut demands = Vec::from_iter((0..count).map(|_| draw(&mut rng)));
+        let (mut schedule, mut has_ordered) = (Schedule::default(), vec![false; count]);
+        // What has been paid beyond the cap, since the moment that makes that most.
+        let (mut ahead, mut all, largest) = (0, 0, cap * rng.u64(1..30) / 10);
+        let steps = (count as u32 * 12).max(16);
+        for now in (0..steps).map(|step| STEP * step) {
+            let leaver = rng.usize(..count * 8);
+            if let Some(has_ordered) = has_ordered.get_mut(leaver) {
+                schedule.set_demand(leaver, None, now);
+                *has_ordered = false;
+            }
+            demands.iter().enumerate().for_each(|(at, &it)| schedule.set_demand(at, Some(it), now));
+            schedule.review(budget, now).into_iter().for_each(|(at, it)| demands[at].reading = it.share);
+            for at in (0..count).filter(|&at| !std::mem::replace(&mut has_ordered[at], true)) {
+                schedule.order(at, rng.u64(1..=largest), now);
+            }
+            for (at, bytes) in schedule.pay(cap as f64, now) {
+                (has_ordered[at], ahead, all) = (false, ahead + bytes, all + bytes);
+                demands[at].read_bytes += bytes * rng.u64(..2);
+            }
+            assert!(all as f64 <= cap as f64 * (now + STEP).as_secs_f64() + 1.0, "beyond the cap");
+            assert!(ahead <= cap + largest, "{ahead} at once, under a cap of {cap}");
+            ahead = ahead.saturating_sub(cap.div_ceil(2));
+        }
+    }
+}
+
+#[test]
+fn what_is_drawn_at_once_after_an_outage_slows_the_bucket_but_never_stops_it() {
+    let paid_after = |drawn_bytes| {
+        let mut schedule = schedule_of(&[SOUND], STEP);
+        schedule.set_demand(0, Some(Demand { drawn_bytes, ..SOUND }), STEP);
+        paid(&mut schedule, &[100], STEP, 5)[0]
+    };
+    assert!(paid_after(600) >= 5400);
+    assert!((5000..6500).contains(&(3500 + paid_after(3500)).saturating_sub(500)), "{}", paid_after(3500));
+    assert!((1000..=1500).contains(&paid_after(u64::MAX)));
+}
+
+#[test]
 fn no_version_waits_over_eight_seconds_though_every_read_hangs() {
     let mut rng = Rng::with_seed(1);
     for _ in 0..100 {
@@ -77,9 +151,11 @@ const SOUND: Demand = Demand {
     is_prefetch: false,
     left_bytes: 1 << 31,
     read_bytes: 0,
+    drawn_bytes: 0,
     readers: 6,
     is_brief: false,
     reading: 6,
+    leaving: 0,
 };
 
 /// The last version comes 10 s after six others, which are smaller and have read nothing.

@@ -48,7 +48,7 @@ fn play(order: Order, models: &[Model], link: f64, lend: bool) -> Vec<f64> {
         if let Order::Schedule = order {
             demands.iter().enumerate().for_each(|(at, &demand)| schedule.set_demand(at, demand, now));
             if schedule.is_due(now) {
-                schedule.review(WHOLE.readers, now).into_iter().for_each(|(at, share)| readers[at] = share);
+                schedule.review(WHOLE.readers, now).into_iter().for_each(|(at, it)| readers[at] = it.share);
             }
         } else {
             readers = by_claims(order, &demands);

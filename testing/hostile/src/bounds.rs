@@ -7,7 +7,7 @@ use crate::sorts::blanks;
 /// More than any list may have, and the same in LEB128.
 const LONG: (usize, &[u8]) = (1100, &[0xcc, 0x08]);
 /// The same for the lengths of a version's chunks, which a planner asks for once.
-const LONG_SIZES: (usize, &[u8]) = (16_385, &[0x81, 0x80, 0x01]);
+const LONG_SIZES: (usize, &[u8]) = (524_289, &[0x81, 0x80, 0x20]);
 
 #[test]
 fn no_message_takes_a_long_list() {

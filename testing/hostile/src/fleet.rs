@@ -250,7 +250,8 @@ impl Fleet {
                 self.underway.push_back((node, Event::Roll(Roll::of_all(ticket, &directory_of(node)))));
             }
             Action::Request(Request::Budget(Some(_))) => {
-                self.underway.push_back((node, Event::Readers(4)));
+                self.underway
+                    .push_back((node, Event::Readers(chainload_chain::Readers { share: 4, slots: 8 })));
             }
             Action::Fail(_) => self.restock(node, Want::Nothing),
             _ => {}

@@ -25,6 +25,8 @@ pub struct Report {
     pub manifest_reads: u64,
     /// The most hosts that were reading chunks from storage at once.
     pub peak_readers: usize,
+    /// By model: when each read of one of its chunks began, and its bytes.
+    pub reads: BTreeMap<ModelId, Vec<(Time, usize)>>,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.
     pub uplink_copies: f64,
     /// The same for the busiest link of a site.

@@ -145,7 +145,7 @@ fn wait_for_a_turn(idle_for: Time) -> Time {
         }
         index.handle(now, Event::Tick);
         while index.poll_action().is_some() {}
-        let is_given = |answer: &Event| matches!(answer, Event::Readers(1..));
+        let is_given = |answer: &Event| matches!(answer, Event::Readers(it) if it.share > 0);
         index.take_answers().iter().any(|(to, answer)| *to == version(3) && is_given(answer))
     };
     ticks.find(has_turn).expect("it never has a turn")

@@ -45,6 +45,8 @@ pub struct Load {
     budget: Option<Budget>,
     /// When our share of its cap next covers a read that no planner has granted, and so none has paid for.
     paid_until: Time,
+    /// The bytes of such reads, which the planners have yet to hear.
+    pub unpaid: u32,
 }
 
 impl Load {
@@ -62,6 +64,7 @@ impl Load {
             ceiling: None,
             budget: None,
             paid_until: Time::ZERO,
+            unpaid: 0,
         }
     }
 
@@ -136,19 +139,21 @@ impl Load {
             let free = self.needs.wanted.without(&self.needs.restoring);
             let drawn = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32);
             let Some(chunk) = only.or(drawn).filter(|&it| free.contains(it)) else { return };
-            self.paid_until = lines.now + self.cost_unbidden(self.needs.manifest.chunk(chunk).len, agents);
-            self.head.read(chunk, Source::Lender(helper), &mut self.needs, lines);
-            self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
+            self.read_unbidden(chunk, Source::Lender(helper), agents, lines);
         }
     }
 
-    /// Grants may use all of the cap, and so many `agents` may be borrowing as we do. We never take more than one reader's share.
-    fn cost_unbidden(&self, len: u32, agents: usize) -> Time {
-        let Some(Budget { readers, bytes_per_second: Some(cap) }) = self.budget else { return Time::ZERO };
-        let among = |shares: f64| Time::from_secs_f64(f64::from(len) * shares / cap.max(1) as f64);
-        among(agents.min(MAX_SHARERS) as f64 / UNBIDDEN_SHARE)
-            .min(LONGEST_UNBIDDEN)
-            .max(among(readers.into()))
+    /// So many `agents` may be reading as we do, and grants yield only afterwards. We never take more than one reader's share of a cap.
+    fn read_unbidden(&mut self, chunk: ChunkId, source: Source, agents: usize, lines: &mut Lines) {
+        if let Some(Budget { readers, bytes_per_second: Some(cap) }) = self.budget {
+            let len = self.needs.manifest.chunk(chunk).len;
+            let among = |shares: f64| Time::from_secs_f64(f64::from(len) * shares / cap.max(1) as f64);
+            let cost = among(agents.min(MAX_SHARERS) as f64 / UNBIDDEN_SHARE).min(LONGEST_UNBIDDEN);
+            self.paid_until = lines.now + cost.max(among(readers.into()));
+            self.unpaid = self.unpaid.saturating_add(len);
+        }
+        self.head.read(chunk, source, &mut self.needs, lines);
+        self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
     }
 
     /// Whether a fetch is as late as a deep queue would make it. Storage may be that slow by itself.
@@ -480,9 +485,7 @@ impl Load {
             if self.backstop.handle_read(chunk, lines.now) {
                 lines.note(Note::Starved);
             }
-            self.paid_until = lines.now + self.cost_unbidden(self.needs.manifest.chunk(chunk).len, 0);
-            self.head.read(chunk, Source::Storage, &mut self.needs, lines);
-            self.head.begun.drain(..).for_each(|chunk| self.downloader.withdraw(chunk));
+            self.read_unbidden(chunk, Source::Storage, 0, lines);
         }
     }
 

@@ -401,6 +401,9 @@ impl Member {
                     .map_or(1, |it| it.members.len() * it.seats.len().max(it.unsought_seats.len()).max(1));
                 load.borrow_unbidden(helper, self.canvass.question(), agents, lines);
             }
+            if load.unpaid > 0 {
+                self.follower.send(Message::Unpaid(mem::take(&mut load.unpaid)), lines);
+            }
             self.follower.ask(if has_lapsed { 0 } else { wanted }, &load.needs.part);
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));

@@ -85,6 +85,9 @@ impl DomainPlanner {
                 self.follower.send(message, lines)
             };
         }
+        if let Message::Unpaid(_) = message {
+            return self.follower.send(message, lines);
+        }
         if let Message::Overdue(chunks, count) = &message {
             return self.grant_overdue(conn, chunks, *count, lines);
         }

@@ -101,6 +101,7 @@ impl FleetPlanner {
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         match message {
             Message::Sizes(sizes) => return self.share.purse.handle_sizes(sizes),
+            Message::Unpaid(bytes) => return self.share.purse.handle_unpaid(bytes),
             Message::Report(ref report) => self.share.purse.forfeit(&report.spent),
             _ => {}
         }
@@ -157,15 +158,15 @@ impl FleetPlanner {
             self.roster.refuse_stranded(lines);
         }
         if self.roster.is_dirty && !self.share.has_asked() {
-            self.share.ask(&self.roster, &self.routes, lines);
+            self.share.ask(&self.roster, &self.handover, lines);
         }
         if self.share.is_awaited(lines) {
             return true;
         }
-        self.roster.is_dirty |= self.share.settle();
+        self.roster.is_dirty |= self.share.settle() | self.handover.poll(self.share.slots(), &self.roster);
         let is_dirty = self.roster.take_dirty();
         let has_moved_on = (is_dirty || (is_tick && !self.roster.is_dirty)) && self.review_slices(lines);
-        if is_dirty || has_moved_on || (is_tick && self.handover.poll(&self.roster)) {
+        if is_dirty || has_moved_on {
             self.reroute(lines);
         }
         if is_dirty || is_tick {
@@ -177,11 +178,13 @@ impl FleetPlanner {
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
         let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
         let was_hasty = self.roster.roll_call.was_hasty(lines) && may_wait();
+        let reading = self.handover.reading(&self.roster);
         if !was_hasty && !self.roster.is_anyone_spared && !self.misses_a_domain(lines) {
             self.grant(lines);
         }
-        if is_tick || is_dirty {
-            self.share.ask(&self.roster, &self.routes, lines);
+        // The schedule must hear at once of a slot that is taken, or it might deal it again.
+        if is_tick || is_dirty || reading < self.handover.reading(&self.roster) {
+            self.share.ask(&self.roster, &self.handover, lines);
         }
         if is_tick {
             self.withdraw_needless(lines);
@@ -459,7 +462,7 @@ impl FleetPlanner {
         let mut dealt = permits::deal(&whole, loaders, &self.roster);
         // What goes ahead of the rest must be little, in this domain too.
         dealt.values_mut().for_each(|it| it.has_far_to_go = is_long && it.heads <= FEW_HEADS);
-        let mut permits = self.handover.settle(dealt, budget, &self.roster);
+        let mut permits = self.handover.settle(dealt, self.share.slots(), &self.roster);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

@@ -16,8 +16,8 @@ pub const MAX_ADDRS: usize = 1024;
 pub const MAX_FEW: usize = 64;
 /// More versions than this are listed in several messages.
 pub const MAX_KEYS: usize = 1024;
-/// Of chunks of one length. That is at most 160 kB.
-pub const MAX_RUNS: usize = 1 << 14;
+/// Of chunks of one length, which is two for each file. They take far less than the manifest.
+const MAX_RUNS: usize = 2 * chainload_model::Manifest::MAX_FILES;
 
 macro_rules! at_most {
     ($name:ident, $most:expr) => {

@@ -113,6 +113,8 @@ pub enum Message {
     WantBallast(u32),
     /// From a member that has waited too long: it would read up to so many of these. Answered by a grant, or not at all.
     Overdue(ChunkSet, u32),
+    /// For the fleet planner, under a cap: so many bytes have been asked of storage without a grant.
+    Unpaid(u32),
 
     /// Only on the wire, ahead of another message.
     Annex(Box<Annex>),

@@ -3,9 +3,9 @@
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
 
-use super::bounds::{self, MAX_RUNS};
+use super::bounds;
 
-/// Runs of chunks: where each ends, and their length. With very many files, neighbouring runs go by their longest.
+/// Runs of chunks: where each ends, and their length.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sizes(#[serde(with = "bounds::runs")] Vec<(ChunkId, u32)>);
 
@@ -19,8 +19,7 @@ impl Sizes {
                 runs.extend((count > 0).then_some((end, len)));
             }
         }
-        let merge = |runs: &[(ChunkId, u32)]| runs.iter().fold((0, 0), |all, it| (it.0, it.1.max(all.1)));
-        Self(runs.chunks(runs.len().div_ceil(MAX_RUNS).max(1)).map(merge).collect())
+        Self(runs)
     }
 
     pub fn of(&self, chunk: ChunkId) -> u64 {
@@ -35,18 +34,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lengths_are_exact_for_few_files_and_never_too_short_for_many() {
+    fn lengths_arrive_exact_for_any_number_of_files() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for count in [0, 1, 8000, 40_000] {
+        for count in [0, 1, 8000, 40_000, Manifest::MAX_FILES] {
             let file =
-                |number| FileEntry { path: format!("{number:05}"), size: rng.u64(..5000) >> rng.u32(..12) };
+                |number| FileEntry { path: format!("{number:06}"), size: rng.u64(..5000) >> rng.u32(..12) };
             let files = Vec::from_iter((0..count).map(file));
             let chunks = files.iter().map(|it| it.size.div_ceil(1024)).sum::<u64>() as u32;
             let manifest = Manifest::new(1024, files, vec![Digest::of(b""); chunks as usize]).unwrap();
-            let sizes = Sizes::new(&manifest);
-            let over = |chunk| sizes.of(chunk) - u64::from(manifest.chunk(chunk).len);
-            let over: u64 = (0..chunks).map(over).sum();
-            assert!(sizes.0.len() <= MAX_RUNS && (over == 0 || count > 8000));
+            let sent = postcard::to_stdvec(&Sizes::new(&manifest)).unwrap();
+            let sizes: Sizes = postcard::from_bytes(&sent).unwrap();
+            assert!((0..chunks).all(|chunk| sizes.of(chunk) == u64::from(manifest.chunk(chunk).len)));
         }
     }
 }

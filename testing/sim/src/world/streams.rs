@@ -561,6 +561,7 @@ impl<'a> World<'a> {
             if let Some(chunk) = chunk {
                 self.check_read(to, reader, model, chunk);
                 self.count_readers(number, reader);
+                self.report.reads.entry(model).or_default().push((now, bytes));
                 self.hosts[reader].read_bytes += bytes as u64;
                 self.hosts[reader].read_storage_at = Some(now);
                 let rack = self.network.rack_of[to];

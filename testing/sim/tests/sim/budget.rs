@@ -1,8 +1,9 @@
 //! `--storage-readers`: how many hosts read storage at once, lenders included.
 
-use chainload_sim::Step;
+use chainload_sim::{Fault, Model, Report, Scenario, Step, Time, Who, run};
+use rayon::prelude::*;
 
-use crate::{LOAD_ALL, load, play, racks};
+use crate::{LOAD_ALL, for_seconds, load, parts::load_part, play, racks};
 
 fn peak(shape: &[usize], readers: u32, step: Step) -> usize {
     let mut scenario = racks(shape).at(0.0, step);
@@ -37,7 +38,6 @@ fn a_mass_start_stays_within_twice_a_small_budget() {
 /// Storage is far quicker than any peer, so every rack would rather read it.
 #[test]
 fn racks_that_all_wait_behind_slow_senders_keep_to_the_budget_of_readers() {
-    use chainload_sim::{Fault, Model, Who};
     let mut scenario = crate::racks(&[1; 12]).at(0.0, crate::for_good(Who::All, Fault::SlowWork(0.08)));
     scenario.models[0] = Model { bytes: 32 << 20, files: 1, chunk_bytes: 1 << 20 };
     scenario.fleet.storage_per_node = scenario.fleet.link;
@@ -52,4 +52,67 @@ fn racks_that_all_wait_behind_slow_senders_keep_to_the_budget_of_readers() {
             );
         }
     }
+}
+
+/// Twelve nodes that each read 1 MB/s. One, three or eight of them want each of these versions, whose sizes are in MB.
+fn versions_at_once(sizes: &[u64], readers: u32, seed: u64) -> Report {
+    let model = |mb: &u64| Model { bytes: mb * 1_000_000, files: 2, chunk_bytes: 128 << 10 };
+    let mut scenario = Scenario { seed, models: sizes.iter().map(model).collect(), ..racks(&[4; 3]) };
+    (scenario.fleet.readers, scenario.fleet.storage_per_node) = (readers, 1e6);
+    let (mut rng, mut hosts) = (fastrand::Rng::with_seed(seed), Vec::from_iter(0..12));
+    for model in 0..sizes.len() {
+        rng.shuffle(&mut hosts);
+        for &host in &hosts[..[1, 3, 8][rng.usize(..3)]] {
+            scenario = scenario.at(rng.f64() * 0.5, Step::Load(Who::Host(host), model));
+        }
+    }
+    run(&scenario, false).unwrap()
+}
+
+fn longest_wait_for_a_read(report: &Report) -> Time {
+    let waits = report.reads.values().flat_map(|reads| {
+        let times = || reads.iter().map(|it| it.0);
+        times().zip([Time::ZERO].into_iter().chain(times())).map(|(next, last)| next - last)
+    });
+    waits.max().unwrap()
+}
+
+#[test]
+fn many_versions_keep_to_twice_the_budget_and_none_waits_long() {
+    let sets: [(&[u64], u32); 6] =
+        [(&[8, 4, 4], 2), (&[1; 12], 2), (&[12, 1, 1, 1, 1], 2), (&[4; 4], 2), (&[9; 6], 1), (&[2; 16], 2)];
+    sets.into_par_iter().for_each(|(sizes, readers)| {
+        for seed in 0..4 {
+            let report = versions_at_once(sizes, readers, seed);
+            let (peak, wait) = (report.peak_readers, longest_wait_for_a_read(&report));
+            assert!(peak <= readers as usize * 2, "{peak} read {sizes:?} at once, with seed {seed}");
+            assert!(wait.as_secs() < 8, "one of {sizes:?} waited {wait:?}, with seed {seed}");
+        }
+    });
+}
+
+/// The most bytes whose reads began within so many seconds.
+fn most_read_in(seconds: u64, report: &Report) -> usize {
+    let reads = || report.reads.values().flatten();
+    let from = |at: Time| reads().filter(move |it| (at..at + Time::from_secs(seconds)).contains(&it.0));
+    reads().map(|first| from(first.0).map(|it| it.1).sum()).max().unwrap()
+}
+
+#[test]
+fn what_denied_parts_borrow_without_a_grant_comes_out_of_the_cap() {
+    let mut scenario = racks(&[7]).at(0.0, for_seconds(200.0, Who::Hosts((0..6).collect()), Fault::Denied));
+    (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (1, Some(750_000));
+    let part = |it: Scenario, host: u32| it.at(0.1, load_part(host as usize, host * 60..host * 60 + 60));
+    for report in play((0..6).fold(scenario, part)) {
+        let most = most_read_in(20, &report);
+        assert!(most <= 750_000 * 21 + 5 * 125_000, "{most} bytes in 20 s");
+    }
+}
+
+#[test]
+fn a_load_gets_a_chunk_a_minute_under_any_cap() {
+    let model = Model { bytes: 400_000, files: 1, chunk_bytes: 200_000 };
+    let mut scenario = Scenario { models: vec![model], ..racks(&[1]) }.at(0.0, LOAD_ALL);
+    scenario.fleet.max_storage_rate = Some(2000);
+    chainload_abilities::known_bug("P400", "promise 4", || _ = play(scenario.clone()));
 }

@@ -6,7 +6,7 @@ use chainload_sim::{Fault, Fleet, Model, Scenario, Split, Step, Time, Who, run};
 
 use crate::{for_seconds, load, play, racks};
 
-fn load_part(host: usize, chunks: Range<u32>) -> Step {
+pub fn load_part(host: usize, chunks: Range<u32>) -> Step {
     Step::LoadPart(Who::Host(host), 0, chunks.collect())
 }
 

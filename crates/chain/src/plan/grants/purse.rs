@@ -22,8 +22,11 @@ pub struct Purse {
     cap: Option<u64>,
     /// A planner may have no manifest, so it asks a loader.
     sizes: Option<Sizes>,
-    asked_sizes: Option<Time>,
+    /// When it last did, and how often it has. They may be megabytes, so each answer is awaited longer.
+    asked_sizes: Option<(Time, u32)>,
     credit: u64,
+    /// See [`Demand::drawn_bytes`](crate::Demand::drawn_bytes).
+    pub drawn: u64,
     /// With no cap there are none.
     pub purchases: usize,
     /// The slice that was last bought of, and the one that is on offer.
@@ -46,12 +49,16 @@ impl Purse {
     }
 
     pub fn handle_sizes(&mut self, sizes: Sizes) {
-        self.sizes.get_or_insert(sizes);
+        self.sizes = self.sizes.take().or(self.cap.and(Some(sizes)));
     }
 
     pub fn handle_paid(&mut self, bytes: u64, now: Time) {
         self.kept_waiting = self.is_waiting(now).then_some(now).or(self.kept_waiting);
         (self.credit, self.ordered) = (self.credit.saturating_add(bytes), None);
+    }
+
+    pub fn handle_unpaid(&mut self, bytes: u32) {
+        self.drawn = self.drawn.saturating_add(self.cap.map_or(0, |_| bytes.into()));
     }
 
     /// The schedule has forgotten the version, and its order with it.
@@ -76,13 +83,17 @@ impl Purse {
     /// Due before any grant.
     pub fn settle(&mut self, roster: &Roster, lines: &mut Lines) {
         if let Some(sizes) = &self.sizes {
-            self.paid.remove_all(&roster.held);
+            let landed = self.paid.common(&roster.held);
+            self.paid.remove_all(&landed);
+            self.drawn = landed.iter().fold(self.drawn, |sum, it| sum.saturating_add(sizes.of(it)));
             let returned = self.paid.common(&roster.grants.pool).without(&self.checked);
             self.paid.remove_all(&returned);
             self.credit = returned.iter().fold(self.credit, |sum, it| sum.saturating_add(sizes.of(it)));
-        } else if self.cap.is_some() && self.asked_sizes.is_none_or(|at| at + IDLE_BEAT <= lines.now) {
-            let is_first = self.asked_sizes.is_none();
-            self.asked_sizes = ask_for_sizes(roster, is_first, lines).then_some(lines.now);
+        } else if self.cap.is_some()
+            && self.asked_sizes.is_none_or(|(at, count)| at + IDLE_BEAT * count <= lines.now)
+        {
+            let count = self.asked_sizes.map_or(0, |it| it.1);
+            self.asked_sizes = ask_for_sizes(roster, count == 0, lines).then_some((lines.now, count + 1));
         }
     }
 

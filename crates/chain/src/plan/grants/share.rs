@@ -1,12 +1,10 @@
 //! A version's share of the fleet's budget for storage: what its planner asks of the schedule, and what it is given.
 
-use std::collections::BTreeMap;
-
-use super::purse::Purse;
+use super::{handover::Handover, purse::Purse};
 use crate::{
-    Action, Addr, Budget, Demand, Request, Time,
+    Action, Budget, Demand, Readers, Request, Time,
     plan::Roster,
-    talk::{Lines, Route},
+    talk::Lines,
     timing::{BEAT, DEAD},
 };
 
@@ -23,10 +21,11 @@ pub struct Share {
     pub readers: u32,
     pub purse: Purse,
     /// The schedule's answer to our present demand.
-    given: Option<u32>,
+    given: Option<Readers>,
     /// What it was last told, and when it first was.
     demand: Option<(Demand, Time)>,
-    /// All that is left has been granted, so readers fall idle one by one. They are not asked for, and yet are kept, to steal.
+    /// All that is left has been granted, so readers fall idle one by one. They are not asked for, and yet are kept, to steal,
+    /// until the turn is over.
     is_ending: bool,
     /// In chunks.
     left: u32,
@@ -39,8 +38,13 @@ impl Share {
         Self { whole, readers: whole.readers, purse: Purse::new(whole.bytes_per_second), ..Self::default() }
     }
 
-    pub fn handle_readers(&mut self, readers: u32) {
+    pub fn handle_readers(&mut self, readers: Readers) {
         self.given = self.demand.and(Some(readers));
+    }
+
+    /// See [`Readers::slots`].
+    pub fn slots(&self) -> u32 {
+        self.given.map_or(self.readers * 2, |it| it.slots)
     }
 
     pub fn has_asked(&self) -> bool {
@@ -54,7 +58,9 @@ impl Share {
 
     /// Returns whether its readers have changed.
     pub fn settle(&mut self) -> bool {
-        let new = self.given.filter(|&it| !self.is_ending || it >= self.readers).unwrap_or(self.readers);
+        let share = self.given.map(|it| it.share);
+        let new =
+            share.filter(|&it| !self.is_ending || it >= self.readers || it == 0).unwrap_or(self.readers);
         std::mem::replace(&mut self.readers, new) != new
     }
 
@@ -69,7 +75,7 @@ impl Share {
             .whole
             .bytes_per_second
             .is_some_and(|cap| read == 0.0 || read * 4.0 > cap as f64 * lasted.as_secs_f64());
-        let is_favoured = given > 1 && !is_capped && !self.purse.is_tight(now);
+        let is_favoured = given.share > 1 && !is_capped && !self.purse.is_tight(now);
         let is_worth_it = is_long && is_favoured && self.left >= WORTH_RECRUITING && !self.is_ending;
         if is_worth_it { self.whole.readers - demand.readers } else { 0 }
     }
@@ -79,14 +85,13 @@ impl Share {
         self.purse.order(self.demand.is_some(), lines);
     }
 
-    pub fn ask(&mut self, roster: &Roster, routes: &BTreeMap<Addr, Route>, lines: &mut Lines) {
+    pub fn ask(&mut self, roster: &Roster, handover: &Handover, lines: &mut Lines) {
         let loading = || roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
         let servers = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
         let mut readers =
             roster.present().fold(servers, |sum, it| sum.saturating_add(it.state.lenders.len() as u32));
-        let permits =
-            routes.iter().filter(|(addr, _)| roster.grants.is_reading(**addr)).map(|(_, it)| &it.permit);
-        let reading: u32 = permits.map(|it| it.heads.max(1) + it.lenders.len() as u32).sum();
+        // A read counts even if it is no longer waited for, or an earlier planner granted it.
+        let reading = handover.reading(roster).max((!roster.grants.granted().is_empty()).into());
         // Stolen chunks pass through the pool. If that ended it, the next version's readers would lose their grants each time.
         let in_transit = if self.is_ending { roster.grants.granted().len() } else { 0 };
         self.is_ending = reading > 0 && roster.grants.pool.len() <= in_transit;
@@ -110,11 +115,11 @@ impl Share {
             is_prefetch,
             left_bytes: u64::from(left) * chunk_bytes,
             read_bytes: roster.grants.landed * chunk_bytes,
+            drawn_bytes: self.purse.drawn,
             readers: readers.min(left).min(self.whole.readers),
             is_brief: roster.wanted.len(roster.chunk_count().unwrap_or(0)) <= BRIEF_CHUNKS,
-            // A read counts even if it is no longer waited for, or an earlier planner granted it.
-            reading: reading
-                .max(u32::from(!roster.grants.granted().is_empty() || !roster.grants.forgone().is_empty())),
+            reading: reading.max((!roster.grants.forgone().is_empty()).into()),
+            leaving: handover.leaving(),
         };
         if self.demand.map_or(left > 0, |(told, _)| told != demand) {
             lines.act(Action::Request(Request::Budget(Some(demand))));
