@@ -208,6 +208,10 @@ impl DomainPlanner {
     fn obey(&mut self, command: Command, lines: &mut Lines) {
         match command {
             Command::Route(route) => {
+                if route.permit.turn != self.route.permit.turn || route.permit.heads == 0 {
+                    let permits = self.layout.plans.iter().map(|(addr, plan)| (addr, &plan.permit));
+                    permits::end_turn(permits, &mut self.roster, lines.now);
+                }
                 self.set_route(route);
                 self.border.watch(&self.route, lines);
             }

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     Addr, Budget, Level, Note, Part, Source, Time, Want,
     health::Health,
-    lot, ms,
+    ms,
     talk::{Command, ConnId, Lines, Message, Permit, Route, Way},
     timing::{BEAT, FAR, IDLE_BEAT, SUCCESSION},
 };
@@ -35,8 +35,8 @@ use crate::{
 const LINGER: Time = ms(2000);
 /// Each costs a connection between planners, and one for each lane.
 const MAX_STANDBYS: usize = 4;
-/// Where classes outnumber heads, others get a turn this often. That is a twelfth of what a load will wait.
-const TURN: Time = ms(20_000);
+/// Where parts outnumber heads, all have their turns in about the second of these. A turn lasts at least the first.
+const TURN: (Time, Time) = (ms(2000), ms(20_000));
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
 /// Of the usual 32, which is a sixteenth of what is read.
@@ -66,6 +66,8 @@ pub struct FleetPlanner {
     reassured: Time,
     /// See [`Permit::turn`].
     turn: u16,
+    /// When it began, and how many chunks had landed by then.
+    turn_began: (Time, u64),
     born: Time,
     last_wanted: Time,
 }
@@ -76,6 +78,7 @@ impl FleetPlanner {
             roster: Roster::new(Level::Fleet),
             share: Share::new(budget),
             stealing,
+            turn_began: (now, 0),
             born: now,
             last_wanted: now,
             ..Self::default()
@@ -201,10 +204,18 @@ impl FleetPlanner {
         let Roster { grants, wanted, held, .. } = &self.roster;
         let is_unread = |slice: &&Part| slice.listed().is_some_and(|it| wanted.count(&it.without(held)) > 0);
         let unread = Part::union(grants.slices.iter().filter(is_unread)).or_whole();
-        let number = (lines.now - self.born).as_secs() / TURN.as_secs();
-        let turn = if self.has_parts() { lot(lines.me, number) as u16 } else { 0 };
-        (mem::replace(&mut self.turn, turn) != turn)
-            | (mem::replace(&mut self.roster.unread, unread) != self.roster.unread)
+        let parts = grants.slices.iter().filter(is_unread).count().max(1) as u32;
+        let heads = self.routes.values().map(|it| it.permit.heads).sum::<u32>();
+        // Under a tight cap, a short turn would end before each head has had a chunk.
+        let has_read = grants.landed - self.turn_began.1 >= heads.into();
+        let length = if has_read { (TURN.1 * heads / parts).clamp(TURN.0, TURN.1) } else { TURN.1 };
+        let is_over = self.has_parts() && heads > 0 && self.turn_began.0 + length <= lines.now;
+        if is_over {
+            (self.turn, self.turn_began) = (self.turn.wrapping_add(heads as u16), (lines.now, grants.landed));
+            let permits = self.routes.iter().map(|(addr, route)| (addr, &route.permit));
+            permits::end_turn(permits, &mut self.roster, lines.now);
+        }
+        is_over | (mem::replace(&mut self.roster.unread, unread) != self.roster.unread)
     }
 
     fn has_parts(&self) -> bool {

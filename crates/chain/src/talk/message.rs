@@ -504,7 +504,7 @@ impl Route {
 pub struct Permit {
     /// Loading nodes that may read storage themselves.
     pub heads: u32,
-    /// Heads are dealt to the classes of loaders in turn, from this one on.
+    /// It changes with each turn. Classes of loaders that have waited alike get their heads from this one on.
     #[serde(skip)]
     pub turn: u16,
     #[serde(with = "bounds::addrs")]

@@ -116,3 +116,32 @@ fn a_load_gets_a_chunk_a_minute_under_any_cap() {
     scenario.fleet.max_storage_rate = Some(2000);
     chainload_abilities::known_bug("P400", "promise 4", || _ = play(scenario.clone()));
 }
+
+/// Each host wants another so many chunks of 100 kB, and gets one within `seconds` of its last.
+fn assert_ranks_take_turns(mut scenario: Scenario, chunks: u32, seconds: u64) {
+    let hosts = scenario.fleet.racks.iter().sum::<usize>() as u32;
+    scenario.models[0] = Model { bytes: u64::from(hosts * chunks) * 100_000, files: 1, chunk_bytes: 100_000 };
+    scenario.starved = Time::from_secs(seconds);
+    let part = |it: Scenario, host| it.at(0.1, load_part(host as usize, host * chunks..(host + 1) * chunks));
+    play((0..hosts).fold(scenario, part));
+}
+
+#[test]
+fn ranks_in_several_racks_take_turns_at_the_cap() {
+    for shape in [&[2, 2][..], &[3, 1, 4]] {
+        let mut scenario = racks(shape);
+        scenario.fleet.max_storage_rate = Some(200_000);
+        assert_ranks_take_turns(scenario, 20, 10);
+    }
+}
+
+#[test]
+fn ranks_that_outnumber_the_readers_take_turns_at_them() {
+    let cases = [(&[4, 4][..], 2, None), (&[1; 6], 1, None), (&[3, 6, 1], 2, Some(200_000)), (&[12], 3, None)];
+    cases.into_par_iter().for_each(|(shape, readers, cap)| {
+        let mut scenario = racks(shape);
+        (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (readers, cap);
+        scenario.fleet.storage_per_node = 200_000.0;
+        assert_ranks_take_turns(scenario, 50, 40);
+    });
+}

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::table::GrantTable;
 use crate::{
-    Addr, Part,
+    Addr, Part, Time,
     health::Health,
     plan::{
         roster::{Roster, entry::Entry},
@@ -37,14 +37,19 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
     loaders.sort_by_cached_key(|entry| (entry.state.storage_failures, entry.lot()));
-    // A head reads only what it wants, so each class gets one before any has two.
+    // A head reads only what it wants, so each class gets one before any has two, and first the one that has waited longest.
     let classes = Part::classes(loaders.iter().map(|entry| &entry.state.part));
-    let mut rounds = vec![0; classes.len()];
-    loaders.sort_by_cached_key(|entry| {
+    let (mut rounds, mut had_turn) = (vec![0; classes.len()], vec![Time::ZERO; classes.len()]);
+    let mut places = Vec::from_iter(loaders.into_iter().map(|entry| {
         let class = classes.iter().position(|class| *class == entry.state.part).unwrap_or(0);
-        rounds[class] += 1;
-        (entry.state.storage_failures, rounds[class], class < usize::from(whole.turn) % classes.len(), class)
+        (rounds[class], had_turn[class]) = (rounds[class] + 1, had_turn[class].max(entry.had_turn));
+        (entry, class, rounds[class])
+    }));
+    places.sort_by_key(|&(entry, class, round)| {
+        let is_passed = class < usize::from(whole.turn) % classes.len();
+        (entry.state.storage_failures, round, had_turn[class], is_passed, class)
     });
+    let loaders = Vec::from_iter(places.into_iter().map(|(entry, ..)| entry));
 
     let mut permits = vec![Permit { has_far_to_go: whole.has_far_to_go, ..Permit::default() }; loaders.len()];
     let most = loaders.iter().map(|entry| readers(entry)).max().unwrap_or(0).min(whole.heads);
@@ -68,6 +73,13 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
         }
     }
     loaders.iter().map(|entry| entry.addr).zip(permits).take(with_heads).collect()
+}
+
+/// Those who have these `permits` go last in the next turn.
+pub fn end_turn<'a>(permits: impl Iterator<Item = (&'a Addr, &'a Permit)>, roster: &mut Roster, now: Time) {
+    for (addr, _) in permits.filter(|(_, permit)| permit.heads > 0) {
+        roster.entries.entry(*addr).and_modify(|entry| entry.had_turn = now);
+    }
 }
 
 /// New heads that must wait, one for each former head whose reads are still in flight. Permits move

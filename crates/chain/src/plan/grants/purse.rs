@@ -29,8 +29,10 @@ pub struct Purse {
     pub drawn: u64,
     /// With no cap there are none.
     pub purchases: usize,
-    /// The slice that was last bought of, and the one that is on offer.
-    turn: (usize, usize),
+    /// By slice: the purchase that was last made of it.
+    bought: Vec<usize>,
+    /// The slice that is on offer.
+    offered: Option<usize>,
     /// Granted, and to be refunded if they come back.
     paid: ChunkSet,
     /// Any loader may be reading this one for an inquiry, so it stays paid.
@@ -97,14 +99,14 @@ impl Purse {
         }
     }
 
-    /// Those of the `free` chunks whose slice is next. Only a few may be affordable, and each part must get on.
+    /// Those of the `free` chunks whose slice has waited longest. Only a few may be affordable, and each part must get on.
     pub fn in_turn(&mut self, slices: &[Part], free: ChunkSet) -> ChunkSet {
-        let order = (1..=slices.len()).map(|step| (self.turn.0 + step) % slices.len());
-        let Some(next) = order.filter(|_| self.cap.is_some()).find(|&at| slices[at].count(&free) > 0) else {
+        if self.cap.is_none() {
             return free;
-        };
-        self.turn.1 = next;
-        slices[next].select(free)
+        }
+        self.bought.resize(slices.len(), 0);
+        self.offered = (0..slices.len()).filter(|&at| slices[at].count(&free) > 0).min_by_key(|&at| self.bought[at]);
+        self.offered.map_or(&Part::WHOLE, |at| &slices[at]).select(free)
     }
 
     /// Pays for as many of these as it can, `first` ones first, and returns them.
@@ -124,8 +126,9 @@ impl Purse {
                 short => short.get_or_insert((price, 0)).1 += price,
             }
         }
-        if !bought.is_empty() {
-            (self.purchases, self.turn.0) = (self.purchases + 1, self.turn.1);
+        self.purchases += usize::from(!bought.is_empty());
+        if let Some(slice) = self.offered.take().filter(|_| !bought.is_empty()) {
+            self.bought[slice] = self.purchases;
         }
         self.paid.add_all(&bought);
         bought

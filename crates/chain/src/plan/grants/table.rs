@@ -227,10 +227,10 @@ impl GrantTable {
         // Under a cap there may be only one chunk to give, so readers take turns, and so do slices.
         askers.sort_by_key(|(_, reader, _)| (reader.served, reader.returned, reader.granted.len()));
         for (addr, reader, held) in askers {
-            let free = reader.part.select(self.pool.without(&held));
+            let free = purse.in_turn(&self.slices, reader.part.select(self.pool.without(&held)));
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
             let more = reader.asked as usize - chunks.len() as usize;
-            let rest = purse.in_turn(&self.slices, free.without(&self.first));
+            let rest = free.without(&self.first);
             let ahead = Some(rest.without(&ChunkSet::all(self.start))).filter(|it| !it.is_empty());
             chunks.add_all(&abreast(&self.slices, &ahead.unwrap_or(rest), more));
             if chunks.is_empty() {

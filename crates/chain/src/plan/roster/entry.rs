@@ -45,6 +45,8 @@ pub struct Entry {
     /// Trapped chunks that it has declined to read.
     pub declined: ChunkSet,
     pub unanswered_censuses: u32,
+    /// When its last turn at reading storage ended.
+    pub had_turn: Time,
 }
 
 /// How a follower's words come to its planner.

@@ -192,6 +192,7 @@ impl Roster {
                     trapped: ChunkSet::default(),
                     declined: ChunkSet::default(),
                     unanswered_censuses: 0,
+                    had_turn: Time::ZERO,
                 };
                 self.entries.insert(addr, entry);
                 (self.is_dirty, self.must_recount) = (true, true);
