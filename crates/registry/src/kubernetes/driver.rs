@@ -53,7 +53,9 @@ impl Driver for Kubernetes {
     }
 
     async fn roster(&self, _: &Reporter) -> Result<Roster> {
-        let (listed, may_write) = tokio::join!(self.list_fleet(), self.check_may_write());
+        // In this order, since a member's heartbeat is the older.
+        let list = async { Result::Ok((self.list_members().await?, self.list_heartbeats().await?)) };
+        let (listed, may_write) = tokio::join!(list, self.check_may_write());
         let alarm = may_write.err().map(|it| format!("agents may be unable to register, since {it}"));
         let (maps, leases) = listed?;
         let mut entries = Vec::from_iter(maps.iter().filter_map(entry::Entry::of));

@@ -108,13 +108,15 @@ impl Kubernetes {
         .await
     }
 
-    /// Every member, and then every heartbeat, since a member's heartbeat is the older.
-    async fn list_fleet(&self) -> Result<(Vec<ConfigMap>, Vec<Lease>)> {
-        let ours = format!("{FLEET}={}", self.fleet);
+    async fn list_members(&self) -> Result<Vec<ConfigMap>> {
         let but_record = format!("metadata.name!={}", self.name(RECORD));
-        let watched = ListParams::default().labels(&format!("{ours},{AUDIENCE}")).fields(&but_record);
-        let maps = ask(self.maps.list(&watched)).await?.items;
-        Ok((maps, ask(self.leases.list(&ListParams::default().labels(&ours))).await?.items))
+        let watched = ListParams::default().labels(&format!("{FLEET}={},{AUDIENCE}", self.fleet));
+        Ok(ask(self.maps.list(&watched.fields(&but_record))).await?.items)
+    }
+
+    async fn list_heartbeats(&self) -> Result<Vec<Lease>> {
+        let ours = ListParams::default().labels(&format!("{FLEET}={}", self.fleet));
+        Ok(ask(self.leases.list(&ours)).await?.items)
     }
 }
 

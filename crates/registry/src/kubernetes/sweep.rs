@@ -12,7 +12,7 @@ use kube::{
 };
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{
@@ -25,6 +25,7 @@ use crate::driver::LATELY;
 
 pub const PULSE: &str = "pulse";
 const EVERY: Duration = Duration::from_secs(3);
+/// The most that counts of the time between two sweeps. That is one round trip, unless it is shorter than their period.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// Others wait for a pulse from once to twice this long, and longer while the server is slow.
 const SILENCE: Duration = Duration::from_secs(6);
@@ -127,14 +128,15 @@ async fn write(api: &Kubernetes, pulses: &mut watch::Receiver<Pulse>, old: &Puls
 
 async fn keep_sweeping(api: &Kubernetes, seen: &mut Seen, counts: &watch::Sender<u64>) -> Result<Infallible> {
     loop {
+        let began = Instant::now();
         counts.send_replace(sweep(api, seen).await?);
-        sleep(EVERY).await;
+        sleep_until(began + EVERY).await;
     }
 }
 
 /// Returns how many members there are.
 async fn sweep(api: &Kubernetes, seen: &mut Seen) -> Result<u64> {
-    let (mut maps, leases) = api.list_fleet().await?;
+    let (mut maps, leases) = tokio::try_join!(api.list_members(), api.list_heartbeats())?;
     maps.retain(|it| Entry::of(it).is_some());
     let beats = HashMap::<_, _>::from_iter(leases.iter().map(|it| (it.name_any(), it)));
     let names = maps.iter().map(|it| it.name_any()).chain(beats.keys().cloned());

@@ -134,3 +134,30 @@ async fn the_dead_and_only_they_expire_while_the_api_server_is_two_seconds_late(
     }
     assert!(!agents.iter().any(Registry::was_lately_forgotten));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_agent_leaves_within_45_seconds_while_the_api_server_is_five_seconds_late() {
+    let server = ApiServer::start().await;
+    let delay = Delay::of(server.addr(), 0).await;
+    let a1 = join(&server.fleet_behind(delay.addr), "a1").await;
+    let path = "/api/v1/namespaces/default/configmaps";
+    let has = async |text: &str| server.get(path).await.unwrap().contains(text);
+    let pause = || tokio::time::sleep(Duration::from_millis(200));
+    while !has("fleet-pulse").await {
+        pause().await;
+    }
+    let a2 = join(&server.fleet("fleet"), "a2").await;
+    // Only its second heartbeat says that the fleet is small.
+    let leases = "/apis/coordination.k8s.io/v1/namespaces/default/leases";
+    while server.get(leases).await.unwrap().contains(r#""leaseDurationSeconds":25"#) {
+        pause().await;
+    }
+    delay.seconds.store(5, Relaxed);
+    drop(a2);
+    let began = Instant::now();
+    while has(r#"\"a2\""#).await {
+        assert!(began.elapsed() < Duration::from_secs(45), "the dead agent is still a member");
+        pause().await;
+    }
+    assert!(began.elapsed() > Duration::from_secs(10) && !a1.was_lately_forgotten());
+}

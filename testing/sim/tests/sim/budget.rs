@@ -137,7 +137,8 @@ fn ranks_in_several_racks_take_turns_at_the_cap() {
 
 #[test]
 fn ranks_that_outnumber_the_readers_take_turns_at_them() {
-    let cases = [(&[4, 4][..], 2, None), (&[1; 6], 1, None), (&[3, 6, 1], 2, Some(200_000)), (&[12], 3, None)];
+    let cases =
+        [(&[4, 4][..], 2, None), (&[1; 6], 1, None), (&[3, 6, 1], 2, Some(200_000)), (&[12], 3, None)];
     cases.into_par_iter().for_each(|(shape, readers, cap)| {
         let mut scenario = racks(shape);
         (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (readers, cap);

@@ -105,7 +105,8 @@ impl Purse {
             return free;
         }
         self.bought.resize(slices.len(), 0);
-        self.offered = (0..slices.len()).filter(|&at| slices[at].count(&free) > 0).min_by_key(|&at| self.bought[at]);
+        self.offered =
+            (0..slices.len()).filter(|&at| slices[at].count(&free) > 0).min_by_key(|&at| self.bought[at]);
         self.offered.map_or(&Part::WHOLE, |at| &slices[at]).select(free)
     }
 
