@@ -1,6 +1,6 @@
 //! Permits move between domains with every arrival, and the reads begun under the old ones go on.
 //!
-//! So a permit is withdrawn at once, and a new one waits until the version has a slot for it. The schedule deals those.
+//! So a new permit waits until the version has a slot for it. The schedule deals those.
 
 use std::collections::BTreeMap;
 
@@ -8,10 +8,12 @@ use chainload_model::ChunkSet;
 
 use crate::{Addr, plan::roster::Roster, talk::Permit};
 
+type Permits = BTreeMap<Addr, Permit>;
+
 #[derive(Default)]
 pub struct Handover {
     /// In force.
-    permits: BTreeMap<Addr, Permit>,
+    permits: Permits,
     leaving: Vec<Leaving>,
     /// Some that were dealt are not in force.
     is_short: bool,
@@ -27,13 +29,24 @@ struct Leaving {
 }
 
 impl Handover {
-    /// Returns those of the `dealt` permits that are in force.
-    pub fn settle(
-        &mut self,
-        mut dealt: BTreeMap<Addr, Permit>,
-        slots: u32,
-        roster: &Roster,
-    ) -> BTreeMap<Addr, Permit> {
+    /// Returns the permits that are in force: `dealt`, unless some or all of that has to wait.
+    pub fn settle(&mut self, dealt: Permits, slots: u32, roster: &Roster) -> Permits {
+        self.leaving.retain(|it| it.is_reading(roster));
+        let (before, earlier, whole) = (self.permits.clone(), self.leaving.len(), total(&dealt));
+        let can_stay = total(&before) <= whole && total(&before) + self.leaving() <= slots;
+        self.permits = self.fit(dealt, slots, roster);
+        self.is_short = total(&self.permits) < whole;
+        // Slots are about to come free, so no reader need stop before its successor can begin.
+        if self.is_short && can_stay && earlier > 0 && self.leaving.len() > earlier {
+            self.leaving.truncate(earlier);
+            self.permits = before;
+        }
+        self.free = slots.saturating_sub(self.reading(roster));
+        self.permits.clone()
+    }
+
+    /// Withdraws the permits that were not `dealt` again, and returns as many of those that were as have slots.
+    fn fit(&mut self, mut dealt: Permits, slots: u32, roster: &Roster) -> Permits {
         // Readers that are at work have their slots already.
         self.permits.retain(|&domain, _| roster.grants.is_reading(domain));
         let none = Permit::default();
@@ -54,23 +67,19 @@ impl Handover {
             free -= taken;
             taken
         };
-        let whole: u32 = dealt.values().map(count).sum();
         for (domain, new) in &mut dealt {
             let kept = self.permits.get(domain).unwrap_or(&none);
             new.heads = kept.heads + take(new.heads - kept.heads);
             new.lenders.retain(|lender| kept.lenders.contains(lender) || take(1) > 0);
         }
         dealt.retain(|_, it| it.heads > 0);
-        self.is_short = dealt.values().map(count).sum::<u32>() < whole;
-        self.permits.clone_from(&dealt);
-        self.free = slots.saturating_sub(self.reading(roster));
         dealt
     }
 
     /// Whether permits must be settled again, since there are slots for more of them, or for fewer.
     pub fn poll(&mut self, slots: u32, roster: &Roster) -> bool {
         self.leaving.retain(|it| it.is_reading(roster));
-        let is_over = self.permits.values().map(count).sum::<u32>() + self.leaving() > slots;
+        let is_over = total(&self.permits) + self.leaving() > slots;
         (self.is_short || is_over) && self.free != slots.saturating_sub(self.reading(roster))
     }
 
@@ -95,4 +104,8 @@ impl Leaving {
 
 fn count(permit: &Permit) -> u32 {
     permit.heads + permit.lenders.len() as u32
+}
+
+fn total(permits: &Permits) -> u32 {
+    permits.values().map(count).sum()
 }
