@@ -55,6 +55,8 @@ pub enum Event {
     Closed(ConnId),
     /// Exactly one answers each [`Action::Fetch`].
     Fetched(Source, ChunkId, Outcome),
+    /// Ahead of that: storage has sent some of the chunk in vain.
+    BrokenOff(ChunkId),
     /// One of [`Inventory::restoring`] has landed, from our own disk.
     Restored(ChunkId),
     /// With a failure if our own storage gave one. Success arrives as [`Event::Inventory`].

@@ -449,6 +449,7 @@ impl Node {
                 }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
+            Event::BrokenOff(chunk) => _ = self.member.broken_off.insert(chunk),
             Event::Errand(chunk) => self.member.handle_errand(chunk, lines),
             Event::Lent(chunk) => {
                 self.lent_at = Some(lines.now);

@@ -35,11 +35,14 @@ pub async fn fill_along(
 ) -> Result<(), StoreError> {
     let Some(mut slot) = job.slot.take() else { return Ok(()) };
     let (failure, arrived) = (is_private.then(|| slot.make_private().err()).flatten(), job.arrived.clone());
-    let (Filling { slot, failure, coding, .. }, mut outcome) = store
+    let (Filling { slot, failure, coding, taken, .. }, mut outcome) = store
         .read_along(run, stretch, Filling { slot, arrived, failure, coding: job.coding.take(), taken: 0 })
         .await;
     if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
         outcome = Err(StoreError::Changed(stretch.path.clone()));
+    }
+    if outcome.is_err() && taken > 0 {
+        job.note_broken_off();
     }
     match (&outcome, failure) {
         (Err(_), _) => job.slot.insert(slot).rewind(),

@@ -48,6 +48,7 @@ pub fn new_job(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inb
     Job::new(source, id, chunk, slot, move |report| {
         _ = inbox.send(match report {
             Report::Ended(outcome) => Input::Event(Event::Fetched(source, id, outcome)),
+            Report::BrokenOff => Input::Event(Event::BrokenOff(id)),
             Report::TierFailed(why) => Input::Fail(RelayError::Cache(why)),
         });
     })

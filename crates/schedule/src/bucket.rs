@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// What the bucket holds when it is full, in seconds of the cap. It makes up for a late turn of its owner's thread.
 const BURST: f64 = 0.5;
-/// No order goes last for longer. One slow reader may be all that has stalled its version, and the others need a chunk to show it.
-const LONGEST_LAST: Duration = Duration::from_secs(5);
+/// How long a stalled version's order waits. One slow reader may be all that has stalled it, and the others need a chunk to show it.
+const STALLED_WAIT: Duration = Duration::from_secs(5);
 /// Reports come in batches, so what is drawn may be ahead by so many seconds of the cap, and two orders. More than the second is forgiven.
 const AHEAD: (f64, f64) = (0.5, 10.0);
 /// The share of the cap at which the bucket then fills. Those who pay must get on, whatever others draw.
@@ -91,11 +91,11 @@ impl<K: Ord + Copy> Bucket<K> {
         self.orders.is_empty() && self.lack == 0.0 && self.ahead == 0.0
     }
 
-    /// Returns the orders that are now paid. One that `goes_last` gets only what nobody else wants.
+    /// Returns the orders that are now paid. What a version that `is_stalled` gets only piles up, so it gets little.
     pub fn pay(
         &mut self,
         bytes_per_second: f64,
-        goes_last: impl Fn(K) -> bool,
+        is_stalled: impl Fn(K) -> bool,
         now: Duration,
     ) -> Vec<(K, u64)> {
         let due = bytes_per_second * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
@@ -103,20 +103,17 @@ impl<K: Ord + Copy> Bucket<K> {
         self.ahead = (self.ahead - due).clamp(0.0, most + self.largest * 2.0);
         self.lack -= if self.ahead > usual + self.largest * 2.0 { due * OVERDRAWN } else { due };
         self.lack = self.lack.max(-self.largest);
-        let mut queue = Vec::from_iter(
-            self.orders
-                .iter()
-                .map(|(&key, &order)| (now < order.since + LONGEST_LAST && goes_last(key), order, key)),
-        );
-        queue.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.stamp.total_cmp(&b.1.stamp)));
+        let mut queue = Vec::from_iter(self.orders.iter().map(|(&key, &order)| (order, key)));
+        queue.retain(|&(order, key)| order.since + STALLED_WAIT <= now || !is_stalled(key));
+        queue.sort_by(|a, b| a.0.stamp.total_cmp(&b.0.stamp));
         // One that has just been paid is about to order again. Those that it would pass wait for the next call.
-        let (mut paid, mut next) = (Vec::new(), (true, f64::INFINITY));
-        for (is_last, Order { bytes, length, stamp, .. }, key) in queue {
-            if self.lack + bytes as f64 > bytes_per_second * BURST || (is_last, stamp) > next {
+        let (mut paid, mut next) = (Vec::new(), f64::INFINITY);
+        for (Order { bytes, length, stamp, .. }, key) in queue {
+            if self.lack + bytes as f64 > bytes_per_second * BURST || stamp > next {
                 return paid;
             }
             (self.lack, self.clock) = (self.lack + bytes as f64, self.clock.max(stamp));
-            next = (is_last, next.1.min((stamp + length).max(self.clock)));
+            next = next.min((stamp + length).max(self.clock));
             self.orders.remove(&key);
             paid.push((key, bytes));
         }

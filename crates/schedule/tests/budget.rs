@@ -206,6 +206,12 @@ fn versions_that_read_nothing_leave_the_cap_to_one_that_can() {
 }
 
 #[test]
+fn little_piles_up_for_a_version_that_reads_nothing_though_nobody_else_wants_the_cap() {
+    let paid = paid(&mut schedule_of(&[SOUND], STEP), &[100], STEP, 30);
+    assert!((5500..=6100).contains(&paid[0]), "{paid:?}");
+}
+
+#[test]
 fn a_stalled_version_is_not_shut_out_by_one_that_fills_the_cap() {
     let (mut schedule, mut waited) = (beside_hung_versions().0, None);
     schedule.order(0, 100, STEP * 20);

@@ -36,6 +36,8 @@ pub struct Job {
 pub enum Report {
     /// The last, and it comes exactly once.
     Ended(Outcome),
+    /// Storage sent some of its bytes, and then failed.
+    BrokenOff,
     /// Our own tier cannot be written, which fails the load whatever its source.
     TierFailed(String),
 }
@@ -156,6 +158,10 @@ impl Job {
             Err(CommitError::Mismatch) => self.outcome = Outcome::Corrupt,
             Err(CommitError::Io(error)) => self.fail_cache(&error),
         }
+    }
+
+    pub fn note_broken_off(&self) {
+        (self.report)(Report::BrokenOff);
     }
 
     pub fn fail_cache(&self, error: &impl Display) {

@@ -60,6 +60,8 @@ pub struct Member {
     spent: ChunkSet,
     /// Those of them that storage refused.
     unread: ChunkSet,
+    /// Reads that are about to fail, after some of their bytes have come.
+    pub broken_off: ChunkSet,
     load: Option<Load>,
     uploader: Uploader,
     plan: Plan,
@@ -170,10 +172,10 @@ impl Member {
             self.uploader.hurry_out(chunk);
         }
         // Storage may have sent much of it. It goes back as read, so that the next try is paid for.
-        let is_broken_off = (source, &outcome) == (Source::Storage, &Outcome::Failed)
+        let is_broken_off = self.broken_off.remove(chunk)
+            && (source, &outcome) == (Source::Storage, &Outcome::Failed)
             && load.has_cap()
-            && !is_spent
-            && self.read_meter.is_flowing(lines.now);
+            && !is_spent;
         let was_checking = load.head.is_checking();
         self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, mem};
 use crate::{
     Time, ms,
     talk::{AtMost, ReadRate},
-    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, PROOF},
+    timing::{BEAT, DEAD, PENALTY, PROOF},
 };
 
 /// Promise 5 lets a read be cancelled after this long.
@@ -44,11 +44,6 @@ pub struct ReadMeter {
 }
 
 impl ReadMeter {
-    /// Whether storage has given us any byte within the last second.
-    pub fn is_flowing(&self, now: Time) -> bool {
-        !self.last_byte_at.is_zero() && now < self.last_byte_at + IDLE_BEAT
-    }
-
     /// `total` is [`Traffic::read_bytes`](crate::Traffic::read_bytes). Returns nothing until we have read.
     pub fn tick(&mut self, total: u64, reads: Option<Reads>, now: Time) -> Option<ReadRate> {
         let (before, earlier) = self.last.replace((now, total))?;

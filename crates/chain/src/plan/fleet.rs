@@ -195,7 +195,7 @@ impl FleetPlanner {
         if is_tick && self.stealing && !self.hedges.is_idle() && !self.roster.is_overloaded() {
             self.hedge(lines);
         }
-        self.share.order(lines);
+        self.share.order(&self.roster, lines);
         true
     }
 

@@ -81,8 +81,8 @@ impl Share {
     }
 
     /// Due after any grants.
-    pub fn order(&mut self, lines: &mut Lines) {
-        self.purse.order(self.demand.is_some(), lines);
+    pub fn order(&mut self, roster: &Roster, lines: &mut Lines) {
+        self.purse.order(self.demand.is_some(), roster, lines);
     }
 
     pub fn ask(&mut self, roster: &Roster, handover: &Handover, lines: &mut Lines) {

@@ -1,0 +1,41 @@
+"""A read that fails is paid for from --max-storage-rate only if storage sent some of it."""
+
+import os
+import time
+
+from conftest import Cluster, wait_until
+from server import Exchange, Server, served
+
+CAP = 2_000_000
+
+
+def test_versions_that_storage_refuses_leave_the_cap_to_a_sound_one(cluster: Cluster) -> None:
+    def answer(exchange: Exchange) -> object:
+        is_refused = exchange.path.startswith("/refused")
+        return (503, {}, b"") if is_refused else served(exchange, cluster.store)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent("rack", store=store.url, max_storage_rate=CAP)
+        sound = cluster.publish("sound", {"w": os.urandom(4 * CAP)})
+        refused = [cluster.publish(f"refused{it}", {"w": os.urandom(CAP)}) for it in range(16)]
+        loads = [agent.spawn("run", it, "--", "true") for it in refused]
+        wait_until(lambda: len({it.path for it in store.log if it.status == 503}) == len(refused))
+        assert agent.spawn("run", sound, "--", "true").wait() == 0
+        times = [it.at for it in store.log if it.path == "/sound/w"]
+        assert times[-1] - times[0] < 10, "it takes 4 s of the cap"
+        for load in loads:
+            load.kill()
+
+
+def test_answers_that_break_off_keep_to_the_cap(cluster: Cluster) -> None:
+    def answer(exchange: Exchange) -> object:
+        status, headers, body = served(exchange, cluster.store)
+        if status == 206 and len(store.log) % 2:
+            return status, {**headers, "Content-Length": len(body), "Connection": "close"}, body[:-1]
+        return status, headers, body
+
+    with Server(answer) as store:
+        agent = cluster.add_agent("rack", store=store.url, max_storage_rate=CAP)
+        version, began = cluster.publish("m", {"w": os.urandom(3 * CAP)}), time.monotonic()
+        assert agent.spawn("run", version, "--", "true").wait() == 0
+        assert store.file_bytes() <= CAP * (time.monotonic() - began + 1)
