@@ -10,7 +10,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use crate::{
     Note, Proof, Time, lot, ms,
     talk::Lines,
-    timing::{IDLE_BEAT, PENALTY, STUCK},
+    timing::{IDLE_BEAT, PENALTY, STALL, STUCK},
 };
 
 /// Longer than every other way out takes.
@@ -29,6 +29,8 @@ pub struct Backstop {
     /// When we last began a read unbidden, and those that have yet to end.
     read: Option<Time>,
     reads: ChunkSet,
+    /// When it gave way to a peer that offered what it was reading. That happens once between two chunks.
+    stood_aside: Option<Time>,
 }
 
 impl Backstop {
@@ -61,6 +63,14 @@ impl Backstop {
         self.read = None;
     }
 
+    pub fn may_stand_aside(&self) -> bool {
+        self.stood_aside.is_none()
+    }
+
+    pub fn stand_aside(&mut self, now: Time) {
+        self.stood_aside = Some(now);
+    }
+
     /// Returns whether it is the first of a spell.
     pub fn handle_read(&mut self, chunk: ChunkId, now: Time) -> bool {
         self.reads.insert(chunk);
@@ -68,6 +78,7 @@ impl Backstop {
     }
 
     pub fn handle_fetched(&mut self, chunk: ChunkId, has_landed: bool, now: Time) {
+        self.stood_aside.take_if(|_| has_landed);
         if !self.reads.remove(chunk) && has_landed {
             (self.fed, self.hunger) = (now, Time::ZERO);
         }
@@ -77,7 +88,7 @@ impl Backstop {
         // One stray chunk must not start the whole wait again.
         let is_relapse =
             self.read.is_some_and(|at| lines.now < at + PENALTY) && self.fed + IDLE_BEAT < lines.now;
-        is_relapse || self.has_run_out(lines)
+        (is_relapse || self.has_run_out(lines)) && self.stood_aside.is_none_or(|at| at + STALL < lines.now)
     }
 
     pub fn has_run_out(&self, lines: &Lines) -> bool {

@@ -1,6 +1,6 @@
 //! A version whose manifest we have: what we hold of it, and the fetching of the rest.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
@@ -287,11 +287,17 @@ impl Load {
         }
         let has_peers = self.downloader.windows().next().is_some();
         self.head.set_fallen(traffic.has_fallen || self.is_condemned, has_peers, lines);
-        // The backstop would only begin them again.
-        let may_replace = !self.backstop.is_due(lines);
+        // The backstop would only begin them again, so it first stands aside.
+        let (is_due, is_replaced) = (self.backstop.is_due(lines), Cell::new(false));
+        let may_replace = !is_due || self.backstop.may_stand_aside();
         self.head.watch_late(&self.needs, lines, |read, window, lines| {
-            may_replace && self.downloader.can_replace(read, window, &self.needs, lines)
+            let can_replace = may_replace && self.downloader.can_replace(read, window, &self.needs, lines);
+            is_replaced.update(|it| it || can_replace);
+            can_replace
         });
+        if is_due && is_replaced.get() {
+            self.backstop.stand_aside(lines.now);
+        }
 
         // Peers in other domains count as one, since they may all be behind one narrow uplink.
         let peers = || self.downloader.backlogged(lines).filter(|upstream| !upstream.allowance.is_on_disk);
