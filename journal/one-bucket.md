@@ -39,3 +39,5 @@ It replaced `with_rates`, the debt, the rate in each permit, each channel's `owe
 - A lender's read that fails halfway is tried again unpaid. Only the rest after each failure limits that.
 - Grants that were paid for during an outage are read at once when it ends: 34 MB in 5 s under a cap of 4 MB/s, where it was 26. The mean since the load began keeps to the cap.
 - A starved load's own reads keep to one reader's share of the cap on every node. That held only for those with a permit.
+
+Prices have since become [exact for any number of files](bugs/P401-many-files-get-half-the-cap.md), and the bucket [hears what is drawn](slots.md#what-is-drawn).

@@ -17,3 +17,6 @@ Members report whether a reader waits. While servers wait for storage, rollouts 
 At first each rollout kept a reader, so two took half of four, and that test failed in 3 of 5 runs. They now take turns at the tenth: `several_rollouts_take_turns_at_that_tenth`.
 With two rollouts it still failed in 1 of 6 runs, at 28 to 75 chunks against the servers' 72. A reader that has lost its permit seems to go on with its grant for 2 s, which is half of that test's load.
 Its rounds were meant to be alike, and a separate reading had asked that each cancel its rollout. They now do. That lag is not traced.
+
+**Later.** The test now has a case with two rollouts. They read 26 to 34 chunks against the servers' 72, where one reader of four would read 24. Reads that are in flight when a permit goes are enough to explain the rest.
+One cause of a longer lag was found by reading, and is mended: a version whose last chunks had all been granted [kept its readers](../slots.md) after its turn. That case passes without the change too, in most runs.

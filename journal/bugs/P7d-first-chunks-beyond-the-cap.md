@@ -27,3 +27,11 @@ Loads that begin together still run ahead by a chunk for each reader: eight vers
 
 Every grant is paid for beforehand, from [one bucket](../one-bucket.md). `the_cap_on_storage_holds_for_each_readers_first_chunk` passes.
 What denied loads borrow is still unpaid: sixteen of them end in 61 s, where the cap asks for 200. `many_denied_parts_keep_to_the_cap` is expected to fail.
+
+## Fixed, unless the cap is under a chunk in 40 s for each load
+
+The bucket now hears of all that is read, with a grant or without, and [fills slowly](../slots.md#what-is-drawn) while that is ahead of the cap.
+`what_denied_parts_borrow_without_a_grant_comes_out_of_the_cap` shows that, and the schedule's tests show that little piles up in an outage.
+
+What is left is the conflict of [P400](P400-chunk-over-a-minute-of-the-cap.md), seen from its other side: the sixteen loads above need 33 kB/s for a chunk a minute each, under a cap of 20. A load that is denied, or has starved for four minutes, then reads all the same.
+Grants that were paid for in an outage's first 5 s are still read at once, and later ones make up for them.

@@ -20,3 +20,11 @@ A read that outlasts its turn still counts, so at most twice the budget reads at
 Held strictly, that passed the test above and broke promise 4, as a separate test found before any release. 70 adapters whose reads hung kept a sound one waiting for over 100 s,
 and with no fault, 22 versions on one reader went 89 s without a chunk. So a version that has waited 8 s now has a turn beyond the budget, and the test is again expected to fail.
 With `--cross-domain false` the flag counts for each domain.
+
+## Fixed, unless turns cannot go round in 8 s
+
+The schedule counted versions where it should have counted readers, and each version could double its own while permits moved. It now [deals slots](../slots.md), and shortens the turns when many wait.
+Twelve real agents kept to four readers on a budget of two, where they had reached five to seven. `many_versions_keep_to_twice_the_budget_and_none_waits_long` shows it in the simulator.
+
+**What is left is a conflict.** If V versions are read by different nodes, and a read takes t, the last begins after about V × t over twice the budget. Where that is over 8 s, promises 20 and 247 cannot both hold, unless a read is cancelled, which promise 5 forbids,
+or one node reads for all. The version then gets its turn. The test above has reads of 150 s, and is still expected to fail. A version that has brought no chunk for 8 s keeps no slot from others.

@@ -213,3 +213,12 @@ fn a_stale_address_gives_way_to_ours_of_that_subnet_and_any_other_stands_with_a_
     assert_eq!(choose(nat, &own), Some((nat, true)));
     assert_eq!(choose(stale, &[]), Some((stale, true)), "an agent with no network must serve its cache");
 }
+
+#[test]
+fn a_stale_address_of_another_subnet_gives_way_to_ours() {
+    let [stale, card] = [[198, 51, 100, 1], [192, 0, 2, 2]].map(IpAddr::from);
+    let (chosen, _) = choose(&[stale], &[Own { ip: card, prefix: 24, leads_out: true }]).unwrap();
+    chainload_abilities::known_bug("S400", "is advertised", || {
+        assert!(chosen == card, "{chosen} is advertised")
+    });
+}

@@ -46,3 +46,14 @@ fn a_node_that_cannot_call_holds_nobody_up() {
 fn seniors_that_cannot_be_called_in_any_rack_hold_nobody_up() {
     known_bug("P6g", "held up", || assert_prompt(&[3, 3, 3], &[0, 3, 6], Cut::Unanswered));
 }
+
+/// So it is in mid-upgrade: those that have been restarted are the newest, and the oldest speak another protocol.
+#[test]
+fn racks_whose_seniors_talk_to_nobody_read_one_copy_between_them() {
+    let seniors = for_good(Who::Hosts(vec![0, 3, 6]), Fault::Cut(Cut::Both));
+    let loads = Step::Load(Who::Hosts(vec![1, 2, 4, 5, 7, 8]), 0);
+    let reports = play(in_order(&[3, 3, 3]).at(199.0, seniors).at(200.0, loads));
+    known_bug("S401", "a copy each", || {
+        assert!(reports.iter().all(|it| it.storage_copies <= 1.5), "a copy each: {}", reports[0])
+    });
+}

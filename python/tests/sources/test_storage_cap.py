@@ -1,4 +1,4 @@
-"""A read that fails is paid for from --max-storage-rate only if storage sent some of it."""
+"""Who gets --max-storage-rate. A read that fails is paid for only if storage sent some of it."""
 
 import os
 import time
@@ -39,3 +39,17 @@ def test_answers_that_break_off_keep_to_the_cap(cluster: Cluster) -> None:
         version, began = cluster.publish("m", {"w": os.urandom(3 * CAP)}), time.monotonic()
         assert agent.spawn("run", version, "--", "true").wait() == 0
         assert store.file_bytes() <= CAP * (time.monotonic() - began + 1)
+
+
+def test_a_nodes_urgent_part_does_not_starve_its_rack_peers(cluster: Cluster) -> None:
+    with Server(lambda exchange: served(exchange, cluster.store)) as store:
+        busy, peer = (cluster.add_agent("rack", store=store.url, max_storage_rate=CAP) for _ in range(2))
+        wait_until(lambda: all(it.command("status").stdout.startswith("2 nodes") for it in (busy, peer)))
+        sizes = {"urgent": 8 * CAP, "large": 17 * CAP, "small": CAP // 4}
+        version = cluster.publish("m", {name: os.urandom(size) for name, size in sizes.items()})
+        loads = [busy.spawn("run", version, f"--only={it}", "--", "true") for it in ("urgent", "large")]
+        wait_until(lambda: sum(it.path == "/m/urgent" for it in store.log) > 4)
+        assert peer.spawn("run", version, "--only=small", "--", "true").wait() == 0
+        assert sum(it.sent_bytes for it in store.log if it.path == "/m/urgent") < sizes["urgent"]
+        for load in loads:
+            load.kill()

@@ -1,0 +1,12 @@
+# S402. While the API server was 5 s late, a dead agent stayed for 88 s
+Status: fixed
+
+**Found by** a model, on real processes. Promise 202 allows 45 s.
+
+**Cause.** A sweep took two lists in a row and then a rest, or 13 s. Only 5 s of that counted against a heartbeat, as [S302](S302-slow-api-keeps-the-dead.md) had ruled for a server that throttles.
+
+**Fix.** The two lists go together, and sweeps go by the clock. So all the time counts while a round trip takes up to 5 s.
+
+**Test.** `crates/registry/tests/registry/late.rs::a_dead_agent_leaves_within_45_seconds_while_the_api_server_is_five_seconds_late`.
+
+**Left.** The delay still adds to the wait. If the dead agent was the sweeper, or the server is later still, it can pass 45 s.
