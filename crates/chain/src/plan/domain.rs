@@ -387,7 +387,8 @@ impl DomainPlanner {
         if readable.is_empty() || !self.roster.roll_call.is_complete() {
             grants.pool.clear();
         } else if !awaits_census {
-            let held_back = permits::held_back(self.roster.entries.values(), is_head, grants);
+            let held_back =
+                permits::held_back(self.roster.entries.values(), is_head, (grants, &self.roster.read_rates));
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
             let held_by = |addr| {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())

@@ -91,6 +91,19 @@ fn many_versions_keep_to_twice_the_budget_and_none_waits_long() {
     });
 }
 
+#[test]
+fn a_sole_reader_whose_first_chunk_crawls_does_not_stop_its_rack() {
+    for slow in 0..4 {
+        let mut scenario = racks(&[4]).at(0.0, LOAD_ALL);
+        scenario.models[0] = Model { bytes: 40 << 20, files: 1, chunk_bytes: 4 << 20 };
+        (scenario.fleet.readers, scenario.fleet.storage_per_node) = (1, 20e6);
+        scenario.fleet.storage_speeds = (0..4).map(|host| if host == slow { 0.0025 } else { 1.0 }).collect();
+        for report in play(scenario) {
+            assert!(report.slowest(false) < 15.0 && report.peak_readers <= 2, "{report}");
+        }
+    }
+}
+
 /// The most bytes whose reads began within so many seconds.
 fn most_read_in(seconds: u64, report: &Report) -> usize {
     let reads = || report.reads.values().flatten();

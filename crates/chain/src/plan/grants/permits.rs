@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::table::GrantTable;
+use super::{read_rates::ReadRates, table::GrantTable};
 use crate::{
     Addr, Part, Time,
     health::Health,
@@ -84,12 +84,15 @@ pub fn end_turn<'a>(permits: impl Iterator<Item = (&'a Addr, &'a Permit)>, roste
 
 /// New heads that must wait, one for each former head whose reads are still in flight. Permits move
 /// with every arrival, and a mass start would otherwise have several times the budget reading.
+///
+/// One whose read crawls is not waited for, since only another's rate can show that it should be cancelled.
 pub fn held_back<'a>(
     entries: impl Iterator<Item = &'a Entry> + Clone,
     is_head: impl Fn(Addr) -> bool,
-    grants: &GrantTable,
+    (grants, rates): (&GrantTable, &ReadRates),
 ) -> Vec<Addr> {
     let leaving = entries.clone().filter(|e| e.is_able() && !is_head(e.addr) && grants.is_reading(e.addr));
+    let has_trial = leaving.clone().any(|entry| rates.is_on_trial(entry.addr));
     let new = entries.map(|entry| entry.addr).filter(|&addr| is_head(addr) && !grants.is_reading(addr));
-    new.take(leaving.count()).collect()
+    new.take(leaving.count() - usize::from(has_trial)).collect()
 }

@@ -41,7 +41,7 @@ pub struct Purse {
     unafforded: Option<(u64, u64)>,
     /// Since when an order has been open.
     ordered: Option<Time>,
-    /// What had been drawn when storage began to fail every loader.
+    /// How many chunks had landed when storage began to fail every loader.
     failing_since: Option<u64>,
     /// When one last had to wait.
     kept_waiting: Option<Time>,
@@ -147,9 +147,10 @@ impl Purse {
     pub fn order(&mut self, is_known: bool, roster: &Roster, lines: &mut Lines) {
         let Some((short, cap)) = mem::take(&mut self.unafforded).zip(self.cap) else { return };
         let is_failing = roster.unblamed().all(|it| it.storage_failures > 0);
-        self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(self.drawn));
+        self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(roster.grants.landed));
         // What storage refuses is refunded, and pays for the next try. More would only lie idle.
-        let is_trying = self.failing_since == Some(self.drawn) && !roster.grants.granted().is_empty();
+        let is_trying =
+            self.failing_since == Some(roster.grants.landed) && !roster.grants.granted().is_empty();
         if is_known && self.ordered.is_none() && !is_trying {
             let (next, all) = short;
             let bytes = all.min((cap as f64 * ORDER) as u64).max(next).saturating_sub(self.credit);

@@ -54,6 +54,11 @@ impl ReadRates {
         self.outpaced.contains(&addr) || self.passed_over.contains(&addr)
     }
 
+    /// It has lost the sole permit in the middle of a slow read.
+    pub fn is_on_trial(&self, addr: Addr) -> bool {
+        self.passed_over.contains(&addr) && self.rates.get(&addr).is_some_and(|it| it.at_most.is_some())
+    }
+
     /// Plans are made again if anything has changed. Returns those who are newly outpaced.
     pub fn review(roster: &mut Roster, scope: Scope) -> Vec<Addr> {
         let outpaced =
