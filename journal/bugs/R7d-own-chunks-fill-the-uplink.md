@@ -18,3 +18,6 @@ for calls that had timed out behind that read. It now waits 20 s after such a re
 
 **Later still.** The seed failed in 2 of 96 orders, one of them among its test's 32, once messages had changed. A rack took the domain before it for silent just after a chunk had crawled through its own uplink.
 The 20 s of grace after such a chunk now cover that reason for going alone too. 1 of 128 orders still fails, on a false proof of silence with no secession.
+
+**And again.** That order came among the 32 when messages changed. A rack's own node planned for the fleet, could not hear the others through the rack's queue, and let it read again a chunk that it had given up.
+The same 20 s now cover that proof too (`Account::confirm`). Two other orders of 128 still fail: one reads a chunk twice after going alone, and one wastes reads. They are [R7](R7-silence-by-line.md).

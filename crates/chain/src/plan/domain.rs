@@ -368,8 +368,8 @@ impl DomainPlanner {
         self.roster.grants.pool.remove_all(&self.withdrawn);
         self.roster.grants.pool.remove_all(&self.brought.without(&self.fleet_grant));
         let grants = &self.roster.grants;
-        let proofs =
-            grants.account.confirm(&self.roster.prove_lost(&grants.account.read(&grants.pool), lines));
+        let ours = self.roster.prove_lost(&grants.account.read(&grants.pool), lines);
+        let proofs = grants.account.confirm(&ours, self.has_lately_crawled(lines.now));
         let grants = &mut self.roster.grants;
         let mut declined = grants.account.barred(&grants.pool, &proofs);
         declined.add_all(&grants.pool.common(&grants.forgone()));
@@ -478,6 +478,10 @@ impl DomainPlanner {
         outstanding
     }
 
+    fn has_lately_crawled(&self, now: Time) -> bool {
+        self.crawled.is_some_and(|at| now <= at + PENALTY)
+    }
+
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
         self.note_slow_gains(lines.now);
         let waited = lines.waited(self.grew);
@@ -496,8 +500,7 @@ impl DomainPlanner {
             entry.stats.crawl.filter(is_from_outside).is_some_and(is_slow)
         });
         self.crawled = is_crawling.then_some(lines.now).or(self.crawled);
-        let [cut_off, wall] =
-            [cut_off, wall].map(|it| it.filter(|_| self.crawled.is_none_or(|at| at + PENALTY < lines.now)));
+        let [cut_off, wall] = [cut_off, wall].map(|it| it.filter(|_| !self.has_lately_crawled(lines.now)));
         if self.layout.plans.is_empty() || is_crawling {
             self.grew = lines.now;
         } else if let Some(proof) =

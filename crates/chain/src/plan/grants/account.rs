@@ -68,8 +68,13 @@ impl Account {
     }
 
     /// What both the fleet planner and `ours` prove. A failure is named ahead of a drop.
-    pub fn confirm(&self, ours: &Proofs) -> Proofs {
+    ///
+    /// While our uplink `is_crawling`, a silence may be its queue, and is not reason enough.
+    pub fn confirm(&self, ours: &Proofs, is_crawling: bool) -> Proofs {
         let pairs = ours.iter().flat_map(|own| self.proofs.iter().map(move |fleet| (own, fleet)));
+        let pairs = pairs.filter(|((own, _), (fleet, _))| {
+            !(is_crawling && matches!((own.cause(), fleet.cause()), (Cause::Dropped, Cause::Silent(_))))
+        });
         let both = pairs.map(|((own, here), (fleet, there))| {
             (if own.cause() == Cause::Dropped { *fleet } else { *own }, here.common(there))
         });
@@ -110,13 +115,14 @@ mod tests {
         let (mut account, all, ours) =
             (Account::default(), ChunkSet::all(8), vec![(proof, (1..3).collect())]);
         account.handle_used(&(0..4).collect());
-        let barred = |account: &Account| Vec::from_iter(account.barred(&all, &account.confirm(&ours)).iter());
+        let barred =
+            |account: &Account| Vec::from_iter(account.barred(&all, &account.confirm(&ours, false)).iter());
 
         account.handle_granted(&all, None);
         assert_eq!(barred(&account), [0, 1, 2, 3]);
         account.handle_granted(&(2..8).collect(), Some(proof));
         assert_eq!(barred(&account), [0, 1, 3]);
-        account.spend(&(2..3).collect(), &account.confirm(&ours), &mut lines);
+        account.spend(&(2..3).collect(), &account.confirm(&ours, false), &mut lines);
         assert_eq!(barred(&account), [0, 1, 2, 3]);
         let logged = Note::Proven { proof, chunks: Some(1) };
         assert!(matches!(lines.actions.make_contiguous(), [Action::Note(note)] if *note == logged));
