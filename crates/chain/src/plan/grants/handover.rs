@@ -58,9 +58,9 @@ impl Handover {
             let grant = || roster.grants.granted_to(domain);
             self.leaving.extend(lost.map(|readers| Leaving { domain, readers, grant: grant() }));
         }
-        self.leaving.retain(|it| it.is_reading(roster));
-        // A domain that storage fails may need new readers to finish its grant.
+        // A domain that storage fails may need new readers to finish its grant, and those that have failed read no more.
         let is_failing = roster.present().any(|it| it.state.blame.by_any || it.state.storage_failures > 0);
+        self.leaving.retain(|it| !is_failing && it.is_reading(roster));
         let mut free = if is_failing { u32::MAX } else { slots.saturating_sub(self.reading(roster)) };
         let mut take = |wanted: u32| {
             let taken = wanted.min(free);

@@ -148,9 +148,10 @@ impl Purse {
         let Some((short, cap)) = mem::take(&mut self.unafforded).zip(self.cap) else { return };
         let is_failing = roster.unblamed().all(|it| it.storage_failures > 0);
         self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(roster.grants.landed));
-        // What storage refuses is refunded, and pays for the next try. More would only lie idle.
-        let is_trying =
-            self.failing_since == Some(roster.grants.landed) && !roster.grants.granted().is_empty();
+        // What storage refuses is refunded, and pays for the next try. More would only lie idle, unless an inquiry waits for it.
+        let is_trying = self.failing_since == Some(roster.grants.landed)
+            && !roster.grants.granted().is_empty()
+            && self.checked.is_subset(&self.paid);
         if is_known && self.ordered.is_none() && !is_trying {
             let (next, all) = short;
             let bytes = all.min((cap as f64 * ORDER) as u64).max(next).saturating_sub(self.credit);
