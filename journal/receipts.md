@@ -14,7 +14,10 @@ The options were weighed on paper, and only the last was built.
 
 It replaces the field `in_place`, the search of other names' records, and the test of the folder's name against this process's number.
 
-**What it costs.** One write for each upload, and 163 bytes that stay after the version is freed, so that a backup of its files can be restored.
+**What it costs.** One write for each upload, and about 135 bytes that stay after the version is freed, so that a backup of its files can be restored.
 An upload of 0.4.0 or earlier has none. It still needs `--delete-files` to be freed, and is then listed like a checkpoint that was published in place. It is not reused by a repeated upload, since it may be somebody's to delete.
 
 **When a copy follows its source.** Only if the path is the same, and the source's readers differ from those in the receipt. With the path alone, a nightly upload from a private home would close a copy that its owner had opened by hand for the agents.
+
+**Wrong guess.** A receipt first named one source, and an upload that reused the copy overwrote it. A separate test then closed a public, tagged upload by closing somebody's own copy of its files.
+It now lists every source, and the copy follows only the last of them to change. The operator's word counts as a source that never does. The test is `test_a_copy_of_two_sources_is_closed_only_with_both`.

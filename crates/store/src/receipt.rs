@@ -1,24 +1,50 @@
 //! The proof that Chainload wrote a folder's files. Only an uploader leaves one, so without it they may be anybody's,
 //! whatever the folder is called. It goes by the digest, and so holds for every name of those very files.
 
+use std::collections::BTreeMap;
+
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{Store, StoreError, layout::receipt_path, retry::retrying};
 
+/// Each takes 134 bytes.
+const MAX_SOURCES: usize = 16;
 const MAX_BYTES: usize = 4096;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Receipt {
-    /// `None` unless the copy took its readers from a local folder.
-    pub source: Option<Source>,
-}
+/// The sources that the copy stands for, each with the readers that it then had.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipt(BTreeMap<Digest, Digest>);
 
 /// Hashes, since they need only be compared.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Source {
     pub path: Digest,
     pub readers: Digest,
+}
+
+impl Source {
+    /// Of a copy whose readers do not follow a local folder's, as when the operator has vouched for them.
+    pub const FIXED: Self = Self { path: Digest([0; 32]), readers: Digest([0; 32]) };
+}
+
+impl Receipt {
+    pub fn with(mut self, source: Source) -> Self {
+        let has_room = self.0.len() < MAX_SOURCES || self.0.contains_key(&source.path);
+        let Source { path, readers } = if has_room { source } else { Source::FIXED };
+        self.0.insert(path, readers);
+        self
+    }
+
+    /// Drops the source if it has other readers by now, and tells whether it did.
+    pub fn drop_if_changed(&mut self, source: Source) -> bool {
+        self.0.get(&source.path).is_some_and(|it| *it != source.readers)
+            && self.0.remove(&source.path).is_some()
+    }
+
+    pub fn has_source(&self) -> bool {
+        !self.0.is_empty()
+    }
 }
 
 impl Store {
@@ -26,9 +52,9 @@ impl Store {
         &self,
         version: Digest,
         folder: &str,
-        receipt: Receipt,
+        receipt: &Receipt,
     ) -> Result<(), StoreError> {
-        let bytes = serde_json::to_vec(&receipt).expect("it is plain data");
+        let bytes = serde_json::to_vec(receipt).expect("it is plain data");
         match self.write(&receipt_path(version, folder), bytes).await {
             // Another publisher may have made the folder.
             Err(error @ StoreError::Denied { .. }) => {

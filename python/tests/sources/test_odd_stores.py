@@ -1,5 +1,6 @@
 """A store that is absent, silent, unusual or hostile ends in a load, or in a clear error."""
 
+import json
 import os
 import re
 import signal
@@ -487,6 +488,19 @@ def test_prefetch_and_pin_wait_for_such_a_store_too(
         assert "waiting for storage" in command.stderr.readline()
         mount(cluster)
     assert command.wait() == 0
+
+
+def test_a_mistyped_prefetch_waits_for_the_mount_and_is_then_refused(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    agent.command("run", ref, "--", "true", check=True)
+    agent.kill()
+    move_all(cluster.store, cluster.dir / "away")
+    agent.start()
+    command = agent.spawn("prefetch", f"typo{ref}", "--detach", stderr=subprocess.PIPE)
+    assert "waiting for storage" in command.stderr.readline()
+    mount(cluster)
+    assert command.wait() == 66
+    assert json.loads(agent.command("status", "--json").stdout)["rollouts"] == []
 
 
 @pytest.mark.parametrize("folder", ["versions", "tags"])

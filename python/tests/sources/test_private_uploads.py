@@ -207,6 +207,17 @@ def test_uploading_again_leaves_open_what_is_meant_to_be(store: Path, reason: st
     assert "secret-name/w" in seen_by(FIRST, store) and "manifests/" in seen_by(FIRST, store)
 
 
+@pytest.mark.parametrize("flags", [[], ["--uploads-guarded"]])
+def test_a_copy_of_two_sources_is_closed_only_with_both(store: Path, flags: list[str]) -> None:
+    first, second = save(store.parent / "first"), save(store.parent / "second")
+    publish(store, first, "--upload", *flags)
+    publish(store, second, "--upload")
+    for source, is_open in (second, True), (first, bool(flags)):
+        source.chmod(0o700)
+        publish(store, source, "--upload")
+        assert ("secret-name/w" in seen_by(FIRST, store), bool(seen_by(FIRST, store))) == (is_open, is_open)
+
+
 def test_uploading_again_closes_a_copy_that_an_earlier_release_made(store: Path) -> None:
     publish(store, source := save(store.parent / "run"), "--upload")
     next(store.rglob("*.upload-*")).unlink()

@@ -97,10 +97,15 @@ impl Loader {
         model: &ModelRef,
         asked: Instant,
     ) -> Result<Arc<Manifest>, Refusal> {
-        if let Some(manifest) = self.cache.manifest(model.digest) {
-            return Ok(manifest);
+        let manifest = match self.cache.manifest(model.digest) {
+            Some(manifest) => manifest,
+            None => self.unless_unmounted(model, self.manifest(model, asked).await).await?,
+        };
+        // The caller's check of the name would find only an outage, which refuses nothing.
+        if self.store.may_be_unmounted().await {
+            self.unless_unmounted(model, self.verify_name(model, |_| {}).await).await?;
         }
-        self.unless_unmounted(model, self.manifest(model, asked).await).await
+        Ok(manifest)
     }
 
     /// A mount point with nothing on it lacks every record and file, which says nothing of the version.

@@ -27,6 +27,7 @@ use crate::{
     blocking,
     layout::parse_path,
     origins::Naming,
+    receipt::Source,
     retry::Job,
     source::{
         download::Download,
@@ -116,8 +117,8 @@ impl Store {
             self.discard(&copy.folder).await;
         }
         let (path, origin) = (copy.folder.clone(), Some((naming.clone(), exact)));
-        let (attributes, receipt, private) = Default::default();
-        Ok(Upload { path, manifest: outcome?, attributes, origin, receipt, private })
+        let (attributes, private) = Default::default();
+        Ok(Upload { path, manifest: outcome?, attributes, origin, source: Source::FIXED, private })
     }
 }
 

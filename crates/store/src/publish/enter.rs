@@ -63,7 +63,7 @@ impl Store {
             Box::pin(self.write_manifest(&model, manifest, &own.location, source)).await?;
             self.keep_stamps(model.digest, listed).await?;
             self.keep_attributes(model.digest, attributes).await?;
-            if let Some(receipt) = receipt {
+            if let Some(receipt) = &receipt {
                 self.keep_receipt(model.digest, &own.location.folder, receipt).await?;
             }
             self.write_notes(&model, &own).await?;

@@ -25,6 +25,7 @@ use crate::{
     blocking, is_source,
     layout::OWN_FOLDER,
     origins::Naming,
+    receipt::Receipt,
     retry::{Job, retrying},
     sweep::Lookout,
 };
@@ -58,12 +59,13 @@ impl Store {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
         let (job, chunk_bytes) = (Job::of(upload.manifest.total_bytes()), upload.manifest.chunk_bytes());
-        let mut index = async |path: &str| {
-            job.run(self.index(path, name, selection, chunk_bytes, &mut progress, Some(upload))).await
+        let mut index = async |path: &str, receipt: Receipt| {
+            let original = Some((upload, receipt.with(upload.source)));
+            job.run(self.index(path, name, selection, chunk_bytes, &mut progress, original)).await
         };
         let model = 'published: {
-            for twin in job.run(self.twins_of(upload, name)).await {
-                match index(&twin).await {
+            for (twin, receipt) in job.run(self.twins_of(upload, name)).await {
+                match index(&twin, receipt).await {
                     Ok(model) => {
                         self.discard(&upload.path).await;
                         break 'published model;
@@ -71,7 +73,7 @@ impl Store {
                     Err(error) => tracing::warn!("keeping a new copy, since {twin} will not do: {error}"),
                 }
             }
-            index(&upload.path).await?
+            index(&upload.path, Receipt::default()).await?
         };
         let Some((naming, exact)) = &upload.origin else { return Ok(model) };
         job.run(self.note_origins(naming, exact, &model)).await.map_err(|it| it.after_publishing(&model))
@@ -99,8 +101,9 @@ impl Store {
         selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
-        original: Option<&Upload>,
+        original: Option<(&Upload, Receipt)>,
     ) -> Result<ModelRef, StoreError> {
+        let (original, receipt) = original.unzip();
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         if chainload_model::DifferenceName::parse(name).is_some() {
             return Err(StoreError::Invalid("names of that form are ours; choose another".into()));
@@ -189,7 +192,6 @@ impl Store {
             }
             (None, Backend::Remote(_)) => Default::default(),
         };
-        let receipt = original.map(|it| it.receipt);
         let beside = Beside { source: Access::PUBLIC, listed: &listed, attributes: &attributes, receipt };
         job.run(self.enter(&lookout, name, &manifest, location, by_links.collect(), beside)).await
     }

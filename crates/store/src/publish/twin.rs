@@ -16,7 +16,7 @@ use crate::{
 impl Store {
     /// The folders of this version's other uploads that have the same readers. Their bytes are yet to be checked. To miss
     /// one costs only room.
-    pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<String> {
+    pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<(String, Receipt)> {
         let own = Location { folder: upload.path.clone(), ..Location::default() };
         let (bare, mut twins) = (&upload.manifest, Vec::new());
         let hashes = (0..bare.chunk_count()).map(|id| bare.chunk(id).hash).collect();
@@ -27,7 +27,7 @@ impl Store {
         let Ok(record) = retrying(|| self.record(&model)).await else { return twins };
         let uploads = record.places().filter(|it| it.may_be_upload() && it.targets.is_empty() && **it != own);
         for place in uploads {
-            let (receipt, folder) = (self.receipt(model.digest, &place.folder).await, &place.folder);
+            let (mut receipt, folder) = (self.receipt(model.digest, &place.folder).await, &place.folder);
             if let Backend::Directory(directory) = &*self.backend {
                 let root = directory.root();
                 // A link leads to files that are somebody's to delete.
@@ -39,7 +39,9 @@ impl Store {
                 if manifest.files().iter().any(has_link) {
                     continue;
                 }
-                if let Err(error) = self.close_like_source(root, model.digest, folder, receipt, upload).await
+                if let Some(receipt) = &mut receipt
+                    && let Err(error) =
+                        self.close_like_source(root, model.digest, folder, receipt, upload).await
                 {
                     tracing::warn!("{folder} cannot be made as private as its source: {error}");
                 }
@@ -50,25 +52,28 @@ impl Store {
                     continue;
                 }
             }
-            twins.extend(receipt.map(|_| folder.clone()));
+            twins.extend(receipt.map(|it| (folder.clone(), it)));
         }
         twins
     }
 
-    /// Only a copy of this very source follows it, and only once that has changed. So a copy that was vouched for, or was
-    /// opened by hand, or has a public source elsewhere, keeps its readers.
+    /// A copy follows the last of its sources to change. So one that was vouched for, or was opened by hand, or has a
+    /// public source elsewhere, keeps its readers.
     async fn close_like_source(
         &self,
         root: &Path,
         version: Digest,
         folder: &str,
-        receipt: Option<Receipt>,
+        receipt: &mut Receipt,
         upload: &Upload,
     ) -> Result<(), StoreError> {
-        let sources = receipt.and_then(|it| it.source).zip(upload.receipt.source);
-        if !sources.is_some_and(|(then, now)| then.path == now.path && then.readers != now.readers) {
+        if !receipt.drop_if_changed(upload.source) {
             return Ok(());
         }
+        if receipt.has_source() {
+            return self.keep_receipt(version, folder, receipt).await;
+        }
+        *receipt = Receipt::default().with(upload.source);
         let (top, private) = (root.join(folder), upload.private.clone());
         let close =
             move || private.iter().try_fold(false, |any, it| Ok(it.1.impose(&top.join(&it.0))? || any));
@@ -78,6 +83,6 @@ impl Store {
                  again with --uploads-guarded"
             );
         }
-        self.keep_receipt(version, folder, upload.receipt).await
+        self.keep_receipt(version, folder, receipt).await
     }
 }

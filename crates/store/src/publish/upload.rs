@@ -30,7 +30,7 @@ use crate::{
     gc::Mark,
     layout::{UPLOADER, UPLOADS, is_upload, parse_path},
     origins::Naming,
-    receipt::{Receipt, Source},
+    receipt::Source,
     retry::retrying,
     sweep::doomed_upload,
 };
@@ -48,7 +48,7 @@ pub struct Upload {
     pub(super) attributes: Attributes,
     /// The URL that it came from, if any, and that of its commit or digest.
     pub(super) origin: Option<(Naming, String)>,
-    pub(super) receipt: Receipt,
+    pub(super) source: Source,
     /// The files and folders of a local source that not everyone may read.
     pub(super) private: Vec<(String, Access)>,
 }
@@ -99,14 +99,11 @@ impl Store {
             .collect::<Result<Vec<_>, _>>()?;
         let all = folders.iter().cloned().chain(files.iter().map(|it| it.path.clone()).zip(accesses.clone()));
         let private = Vec::from_iter(all.filter(|it| !it.1.is_public()));
-        let receipt = Receipt {
-            source: (root.is_some() && !self.guarded.uploads).then(|| Source {
-                path: Digest::of(folder.as_os_str().as_encoded_bytes()),
-                readers: Digest::of(&Vec::from_iter(
-                    private.iter().flat_map(|(path, access)| format!("{path} {access}\n").into_bytes()),
-                )),
-            }),
-        };
+        let readers = String::from_iter(private.iter().map(|(path, access)| format!("{path} {access}\n")));
+        let (path, readers) =
+            (Digest::of(folder.as_os_str().as_encoded_bytes()), Digest::of(readers.as_bytes()));
+        let source =
+            if root.is_none() || self.guarded.uploads { Source::FIXED } else { Source { path, readers } };
         let (job, attributes) = (job_for(&entries), attributes::of(folder, &entries));
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
@@ -135,7 +132,7 @@ impl Store {
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
             self.discard(copy).await;
         }
-        Ok(Upload { path: copy.to_owned(), manifest: outcome?, attributes, origin: None, receipt, private })
+        Ok(Upload { path: copy.to_owned(), manifest: outcome?, attributes, origin: None, source, private })
     }
 
     /// For a copy that we have just made, and not published. A publisher need not be allowed to delete.
