@@ -192,6 +192,7 @@ impl Marks {
                 state.obeyed = found.with_loads_of(&state.obeyed);
                 state.drawn = state.obeyed.last_ticket().map_or(state.drawn, |it| it.max(state.drawn + 1));
                 self.tickets.notify_one();
+                self.changes.send_replace(());
             }
             state.found = note;
         }

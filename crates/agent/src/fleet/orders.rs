@@ -120,6 +120,8 @@ impl Orders {
             _ = timeout(AFTER_A_FAILURE, self.catch_up()).await;
             loop {
                 self.present.send_replace(Some(Instant::now()));
+                // This notices a state that has been mounted late.
+                self.marks.read(|_| ());
                 sleep(BETWEEN_LOOKS).await;
                 if !is_present(&self.present.borrow()) {
                     break;

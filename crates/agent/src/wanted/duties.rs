@@ -126,6 +126,15 @@ impl Obeyed {
         let latest = wanted.orders.first().map_or(0, |it| it.number).max(wanted.forgotten.latest());
         if self.reviewed.is_some_and(|it| it.0 != fleet) {
             self.change_fleet(fleet, latest, wanted, me, held);
+        } else if self.reviewed.is_none() {
+            // Earlier releases kept no marks while they ran alone.
+            for (digest, held) in held.iter().filter(|it| it.1.is_pinned) {
+                self.versions.entry(*digest).or_insert_with(|| {
+                    let mut done = Done::default();
+                    done.keep(held, latest, wanted, me);
+                    done
+                });
+            }
         }
         let reviewed = self.reviewed.map(|it| it.1);
         self.reviewed = Some((fleet, latest.max(reviewed.unwrap_or(0))));
@@ -195,14 +204,8 @@ impl Obeyed {
         *self = earlier.map_or_else(Self::default, |it| *it);
         for (&digest, held) in held {
             let (done, there) = (self.versions.entry(digest).or_default(), left.versions.get_mut(&digest));
-            let has = |verb, mark| has_later(wanted, me, verb, digest, mark);
             if is_new || there.as_ref().is_some_and(|it| it.is_kept) {
-                done.is_disputed =
-                    has(Verb::Evict, done.copy) || held.is_pinned && has(Verb::Unpin, done.pin);
-                done.copy = done.copy.max(latest);
-                if held.is_pinned {
-                    (done.pin, done.is_pinned_by_order) = (done.pin.max(latest), false);
-                }
+                done.keep(held, latest, wanted, me);
             }
             done.is_kept = false;
             if let Some(there) = there {
@@ -392,6 +395,16 @@ impl Done {
         self.unpin =
             pin.as_ref().filter(|it| it.action == Action::Unpin && !it.is_local).map_or(0, |it| it.number);
         (pin, eviction)
+    }
+
+    /// The copy, and any pin, did not see the orders up to `latest`.
+    fn keep(&mut self, held: &Held, latest: u64, wanted: &Wanted, me: &Node) {
+        let has = |verb, mark| has_later(wanted, me, verb, held.model.digest, mark);
+        self.is_disputed = has(Verb::Evict, self.copy) || held.is_pinned && has(Verb::Unpin, self.pin);
+        self.copy = self.copy.max(latest);
+        if held.is_pinned {
+            (self.pin, self.is_pinned_by_order) = (self.pin.max(latest), false);
+        }
     }
 
     /// Whether a pin or unpin with this number is over, or may have come before a local command.

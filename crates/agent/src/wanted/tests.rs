@@ -285,6 +285,15 @@ fn a_node_that_joins_another_fleet_keeps_its_own_and_takes_that_ones_pins_whiche
 }
 
 #[test]
+fn a_pin_from_a_release_that_kept_no_marks_alone_outlasts_the_fleets_earlier_orders() {
+    let (mut node, mut record) = (Machine::new("me"), Record::default());
+    [Verb::Unpin, Verb::Evict].into_iter().for_each(|verb| (0..2).for_each(|it| record.order(verb, it, 0)));
+    (node.cached, node.pinned) = ([0, 1].into(), [0].into());
+    node.catch_up(&mut record, None);
+    assert_eq!((node.cached, node.pinned), ([0].into(), [0].into()));
+}
+
+#[test]
 fn a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_it_missed() {
     let ([pinned, loaded, idle, evicted], mut record) =
         ([0, 1, 2, 3], Record { date: 1000, ..Record::default() });

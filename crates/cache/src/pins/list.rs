@@ -145,6 +145,10 @@ impl List {
             .extend(self.commands.get(&digest).filter(|it| it.1.is_none()).map(|it| (digest, it.0)));
     }
 
+    pub fn has_any_to_give(&self) -> bool {
+        self.pins().next().is_some() || !self.unpinned_here.is_empty()
+    }
+
     /// This one was begun while the true one was away. Its pins, and the unpins of this node's own, are given to that once.
     pub fn give_way_to(&mut self, true_one: Self) {
         let meanwhile = std::mem::replace(self, true_one);

@@ -35,7 +35,7 @@ use crate::{
     tiers::{open::Tiers, part_folder::owner_of, root::TierPath, withdrawal::withdraw_each},
 };
 
-/// Between looks at a list that has no pins and no trouble. Any other is looked at every tick.
+/// Between looks at a list that has no pins, unpins or trouble. Any other is looked at every tick.
 const IDLE_TICKS: u64 = 10;
 
 pub(crate) struct Pins {
@@ -221,7 +221,7 @@ impl Pins {
     pub fn tick(self: &Arc<Self>, ledger: &SharedLedger) {
         let mut view = self.view.lock();
         view.ticks += 1;
-        let is_idle = view.trouble.is_none() && view.list.pins().next().is_none();
+        let is_idle = view.trouble.is_none() && !view.list.has_any_to_give();
         if (!is_idle || view.ticks.is_multiple_of(IDLE_TICKS)) && !self.turn.is_locked() {
             let (pins, ledger) = (self.clone(), ledger.clone());
             _ = thread::Builder::new().name("cache-pins".into()).spawn(move || {

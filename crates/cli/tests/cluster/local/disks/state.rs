@@ -8,9 +8,10 @@ use chainload_model::Digest;
 use serde_json::Value;
 
 use super::{Host, pins::is_pinned, volume::keep_mounts_private};
-use crate::local::CHUNK;
+use crate::{cli::Background, local::CHUNK};
 
 const STATE: &str = "--state-dir=home/state";
+const MEMBER: [&str; 3] = [STATE, "--registry-dir=home/registry", "--secret-file=home/secret"];
 
 impl Host {
     pub(super) fn shell(&self, script: &str) -> Result<()> {
@@ -210,6 +211,56 @@ fn an_unpin_from_before_a_late_mount_stands() -> Result<()> {
     wait_until("it is unpinned", || !is_pinned(&host, &freed))?;
     let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
     assert!(is_pinned(&host, &kept) && !is_pinned(&host, &freed));
+    Ok(())
+}
+
+fn has_stored_pin(host: &Host, model: &str) -> bool {
+    let stored = fs::read_to_string(host.path("home/state/pins.json")).unwrap();
+    let list: Value = serde_json::from_str(stored.lines().nth(1).unwrap()).unwrap();
+    list["commands"][model.split_once('@').unwrap().1][1].is_string()
+}
+
+/// With a pin, and a registry.
+fn member() -> Result<(Host, String, Background)> {
+    let host = Host::new()?;
+    host.shell(
+        "mkdir home/registry && head -c 32 /dev/urandom | base64 > home/secret && chmod 600 home/secret",
+    )?;
+    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&MEMBER)?);
+    host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+    host.must(&["status"])?;
+    Ok((host, model, agent))
+}
+
+#[test]
+fn a_fleets_unpin_from_before_a_late_mount_stands() -> Result<()> {
+    let (host, model, agent) = member()?;
+    let kept = host.publish("b", &[CHUNK])?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
+    let agent = host.agent(&MEMBER)?;
+    host.load(&model).and_then(|_| host.load(&kept)).and_then(|_| host.must(&["pin", &kept]))?;
+    wait_until("it is unpinned", || host.must(&["unpin", &model, "--fleet"]).is_ok())?;
+    // Until nothing else is left to make it look at the record.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back", || has_stored_pin(&host, &kept))?;
+    wait_until("it is unpinned again", || !has_stored_pin(&host, &model))
+}
+
+#[test]
+fn a_late_mount_brings_back_no_pin_whose_end_the_registry_has_missed() -> Result<()> {
+    let (host, model, agent) = member()?;
+    wait_until("it is copied", || host.shell("grep -qr local/ home/registry/record").is_ok())?;
+    host.shell("cp -r home/registry/record backup").and_then(|()| host.must(&["unpin", &model]))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state && mv home/state away"))?;
+    host.shell("rm -r home/registry/record && mv backup home/registry/record")?;
+    let agent = host.agent(&MEMBER)?;
+    wait_until("it has the registry's copy", || is_pinned(&host, &model))?;
+    let before = fs::read(host.path("away/pins.json"))?;
+    host.mount_state(agent.0.id())?;
+    wait_until("it is back", || fs::read(host.path("home/state/pins.json")).is_ok_and(|it| it != before))?;
+    let is_pinned = has_stored_pin(&host, &model);
+    chainload_abilities::known_bug("F412", "pinned again", || assert!(!is_pinned, "pinned again"));
     Ok(())
 }
 
