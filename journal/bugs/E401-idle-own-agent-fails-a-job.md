@@ -7,8 +7,8 @@ Status: fixed
 
 **Cause.** Each store and job has an agent of its own, and each counts all of `/dev/shm` as its tier.
 
-**Fix.** When a load fails for want of space, `run` ends the same user's agents that have no reader, and tries once more.
+**Fix.** When a load fails for want of space, `run` ends the same user's agents that have no reader, and tries once more. It ends them too when its load queues and `/dev/shm` lacks the room, a case that a separate test found.
 
-**Test.** `test_an_idle_agent_gives_its_memory_to_a_job`, which also shows that one with a reader stays.
+**Test.** `test_an_idle_agent_gives_its_memory_to_a_job`, which also shows that one with a reader stays, and `test_so_it_does_to_one_that_queues_beside_its_own_server`.
 
 **Cost.** The part that had been loaded may be read again.

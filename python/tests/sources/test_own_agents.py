@@ -69,6 +69,14 @@ def test_an_idle_agent_gives_its_memory_to_a_job(hub: Hub, machine: Machine, is_
     assert machine.run(URL, "--", launcher=container(script)) == ("1" if is_in_use else "0")
 
 
+def test_so_it_does_to_one_that_queues_beside_its_own_server(hub: Hub, machine: Machine) -> None:
+    for name in "llama", "served", "third":
+        hub.push(f"org/{name}", files := checkpoint(20_000_000))
+    script = f"""mount -t tmpfs -o size={size(files) * 5 // 2} small /dev/shm
+        "$@" && "$1" run hf://org/served --job=1 -- "$1" run hf://org/third --job=1 --timeout=60 -- true"""
+    machine.run(URL, "--", "true", launcher=container(script))
+
+
 def test_a_task_in_another_container_stops_the_agent_and_nobody_else(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
     first = machine.start(URL, "--job=1", "--", *SERVE, launcher=container('"$@"; echo ended; sleep 100'))

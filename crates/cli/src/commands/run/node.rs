@@ -21,6 +21,7 @@ use crate::{
     exit, output,
     own_agent::{OwnAgent, home::Home, minder::Minder, own_store},
     progress::Meter,
+    secret::SHARED_MEMORY,
     units,
 };
 
@@ -142,8 +143,14 @@ impl Node {
         found.map_err(|error| explain(error, &name.short()))
     }
 
-    /// Nobody else would restart an agent of our own.
+    /// Nobody else would restart an agent of our own, or make room for it.
     pub fn follow(&mut self, progress: &Progress) {
+        let missing_bytes = progress.total_bytes.saturating_sub(progress.held_bytes);
+        let is_full =
+            || rustix::fs::statvfs(SHARED_MEMORY).is_ok_and(|it| it.f_bavail * it.f_frsize < missing_bytes);
+        if progress.stage == Stage::Queued && self.own_agent.is_some() && is_full() {
+            within(Some(FOR_A_GLANCE), Home::end_all_unused);
+        }
         if let (Stage::Connecting, Some(agent)) = (progress.stage, &mut self.own_agent)
             && let Err(error) = agent.ensure_running()
         {
