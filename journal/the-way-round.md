@@ -79,7 +79,9 @@ Of the 5.4 s beyond the limit, in the simulator:
 - With faults, the slowest healthy host is about 5 s behind the median. Its link ran at half its rate for 9 s, in a rack with three struck hosts, and a full link never catches up.
 
 **A lead from real machines.** In a fleet of four, whose storage was as quick as a link, a head resumed after each rest with 14, 20 and then 44 reads at once, and its peers' chunks took up to 7 s.
-It seems to take the delay of sharing its own link for the store's (`member/head/depth.rs`). That is not fixed.
+It seems to take the delay of sharing its own link for the store's (`member/head/depth.rs`). On links of 10 MB/s, four agents showed that: the store's delay was put at 1.3 to 2.8 s, though a read had taken 0.15.
+It costs no time. Holding reads to a second's worth while a peer's chunk is late ([patch](depth-beside-peers.patch)) took the most in flight from about 21 to 10.
+Loads took 34.8 s for 35.0, and the slowest chunk from a peer 3.2 s for 3.0, in three runs each. So that was not kept.
 
 ## Twenty models
 

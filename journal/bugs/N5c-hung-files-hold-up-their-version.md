@@ -18,3 +18,8 @@ A new load of only a sound file, with `--only`, took under 1 s in both cases, an
 One folder could also use up the trials of all, which fails `untried_files_cost_a_bounded_number_of_threads_and_no_folder_takes_them_all`. So that was dropped. To vary the chunk that is retried was not tried.
 
 **Test.** `many_files_of_a_model_that_hang_keep_no_other_from_being_read`, which is expected to fail. It shows only the first cause.
+
+**The second cause,** by reading. The lowest chunks are granted first, and a head that fails gives back all that it has. So it is granted the hung chunks again and again.
+
+**Considered, and not built.** A head can now [ask for only some chunks](../a-refusal-ends-one-part.md), and could leave out the files that have failed. But an outage of the whole store looks the same until some read succeeds.
+Every head would then put off the first files, which early readers need first. A safe rule must see each file fail twice with a success in between, and each try costs 12 to 30 s: minutes for twelve files, in a load that cannot end anyway.

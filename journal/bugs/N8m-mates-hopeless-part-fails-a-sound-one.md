@@ -1,5 +1,5 @@
 # N8m. A mate's hopeless part fails one that only a junior of another domain can read
-Status: open
+Status: fixed
 
 **Found by** a separate test of the relay, by a model.
 
@@ -7,7 +7,13 @@ Status: open
 
 **Cause.** The planner's inquiry is into the lost file. Its end also ends a part that has been fed nothing (`Member::outlasts_inquiry`), and [the canvass](../canvass.md) asks no juniors of other domains.
 
-**Tried, and not kept.** Sparing every part that lacks the checked chunk, fed or not, served the mate in 6 runs of 6, within 3 s.
+**First tried.** Sparing every part that lacks the checked chunk, fed or not, served the mate in 6 runs of 6, within 3 s.
 But each hopeless part then needs an inquiry of its own, one after another, so that many might pass the minute in which they must fail. Four on one node took up to 15 s. Larger numbers and the sweeps were not run.
 
-**Test.** `testing/sim/tests/sim/parts.rs::a_part_that_only_another_rack_can_read_outlasts_a_mates_hopeless_one`, which is expected to fail. On real agents, only 9 fleets of 15 showed it.
+Of 40 hopeless parts on as many simulated nodes, some did pass that minute, in 6 runs of 6.
+
+**Fix.** A part outlasts an inquiry into a chunk that it does not want, until it has had nothing for 20 s. See [the decision](../a-refusal-ends-one-part.md).
+
+**Cost.** Hopeless parts fail one after another, about 2 s apart, and all by the first inquiry after those 20 s. A sound part that is behind ten hopeless ones can still end with them.
+
+**Test.** `a_part_that_only_another_rack_can_read_outlasts_a_mates_hopeless_one` and `forty_hopeless_parts_all_fail_in_time`, in `testing/sim/tests/sim/parts.rs`.

@@ -33,3 +33,4 @@ The worst is far better, and still breaks promise 11. But every long load now me
 A read at under a twentieth of a rack peer's rate is [cancelled](../cancelling-by-rate.md), and a sole permit is tried on a second node. Both tests that were expected to fail now pass.
 
 **Still open.** At a twentieth or more, promise 5 forbids the second read. If a chunk takes the others over half a second, the slow one can then take over 10 s. `a_reader_at_a_nineteenth_holds_up_nobody` is expected to fail: it takes 16 s over one chunk.
+A version of one chunk has the same conflict at any rate, in a fleet of one rack. No other node is getting anything, so the read may not be cancelled.

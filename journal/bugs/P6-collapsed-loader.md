@@ -31,3 +31,6 @@ whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_
 **Tried, and not kept** ([patch](../small-rules.patch), `p6`). A head no longer counts what an upstream offers once a fetch from that is 2 s old. Every open case of `collapses.rs` and `crawl.rs` still failed. It was not run on real links, where alone the wait of 21 s has shown.
 
 **Since then.** A borrower takes back a read that is long overdue, and sends no ballast ([the journal](../receivers.md)). The lender of 4 MiB behind a deep queue passes, and its test is strict. The fellow loader still takes 13 s.
+
+**A collapsed coordinator's rack mate** waited 2.7 s for it to answer a knock for the fleet, although it had already said that its link had fallen. An election in a busy fleet now passes over such a candidate (`talk/election.rs`).
+That showed when `a_large_fleet_leaves_a_planner_that_is_late_with_cpu_to_spare` took 8.01 s for its limit of 8. The worst of 48 orders is now 7.87 s, so the test still has little room.

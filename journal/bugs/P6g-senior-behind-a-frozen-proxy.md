@@ -34,3 +34,6 @@ They were not kept. Two cases still pass the limit, two simulated racks read up 
 **Test.** `a_senior_that_cannot_be_called_holds_nobody_up`, in the simulator. `seniors_that_cannot_be_called_in_any_rack_hold_nobody_up` is expected to fail.
 On real agents, a rack of three whose senior advertised a port that never answers showed it in only 2 runs of 15.
 In four runs each, the others took 2 s if that senior was idle or loaded later, 1 to 13 s if it loaded with them, and 10 to 19 s with a second rack.
+
+**Why the chain cannot mend the rest.** Traced in the simulator: within 4.5 s each rack has a sound leader, and each of those coordinates for itself. A rack knows only the other racks' oldest members, and none of those takes a call.
+So no message can pass between racks, in either direction. Two readers need 12.5 s for their rack's copy, and the limit is 14.5. The registry would have to name another member, as by having such a senior register afresh.

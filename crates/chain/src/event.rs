@@ -91,6 +91,8 @@ pub struct Inventory {
     pub want: Want,
     /// The chunks that are wanted, held or not. It may change while they are being fetched.
     pub part: Part,
+    /// What each of those who make up `part` wants. One of them may go on while storage refuses another.
+    pub parts: Vec<ChunkSet>,
     /// Set while a reader takes files as they land. It needs these chunks first, and then the rest in
     /// chunk order, which is the order of the files' names.
     pub first: Option<ChunkSet>,
@@ -120,6 +122,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// `None` if it is about the whole version.
+    pub fn chunk(&self) -> Option<ChunkId> {
+        if let Self::BadSource(chunk, _) = self { Some(*chunk) } else { None }
+    }
+
     pub fn cause(&self) -> &str {
         match self {
             Self::UnknownVersion(text) => text,

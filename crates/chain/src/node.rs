@@ -146,6 +146,7 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
+        meter.read_speed = self.member.read_speed().or(meter.read_speed);
         if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
             meter.note_lent(now);
         }
@@ -505,7 +506,7 @@ impl Node {
             (Role::Probe, Some(Message::Ballast(_)), ..) => self.member.handle_ballast(conn, lines.now),
             (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
-            (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn, lines.now),
+            (Role::Follower(Level::Domain), None, ..) => self.member.handle_planner_closed(conn, lines),
             (Role::Planner(Level::Domain), Some(m), Some(domain), _) => domain.handle_member(conn, m, lines),
             (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn),
             (Role::Follower(Level::Fleet), Some(m), Some(domain), _) => domain.handle_fleet(conn, m, lines),

@@ -6,7 +6,7 @@ import threading
 import time
 
 import pytest
-from conftest import Cluster, known_bug, wait_until
+from conftest import Cluster, wait_until
 from server import Exchange, Server, served
 
 
@@ -144,9 +144,8 @@ def test_a_sound_part_does_not_wait_for_a_bad_ones_lost_supplier(cluster: Cluste
         began = time.monotonic()
         agent.spawn("run", ref, "--only=m.bin", "--", "true")
         assert sound.wait(90) == 0
-        with known_bug("N8k", "held up"):
-            # Storage takes 8 s, and a dead node may cost 10.
-            assert time.monotonic() - began < 18, "held up"
+        # Storage takes 8 s, and a dead node may cost 10.
+        assert time.monotonic() - began < 18, "held up"
 
 
 def test_a_denied_node_borrows_a_sound_part_beside_one_that_nobody_can_read(cluster: Cluster) -> None:

@@ -21,6 +21,8 @@ pub struct Network {
     nodes: Vec<Duplex>,
     /// What each host does with a peer's chunk besides moving it, and whether that is slow enough to count.
     work: Vec<(Duplex, bool)>,
+    has_send_caps: bool,
+    storage_is_apart: bool,
     /// From one host to another.
     slow_paths: Vec<([HostId; 2], LinkId)>,
     uplinks: Vec<Duplex>,
@@ -70,11 +72,17 @@ impl Network {
         let both_ways = |&([a, b], share): &([HostId; 2], f64)| [([a, b], share), ([b, a], share)];
         let slow_paths = fleet.slow_paths.iter().flat_map(both_ways);
         let slow_paths = slow_paths.map(|(ends, share)| (ends, link(fleet.link * share))).collect();
+        let work = (0..fleet.hosts()).map(|host| {
+            let (rate, cap) = (fleet.link_of(host), fleet.max_send_rate.map(|cap| cap as f64));
+            (Duplex { out: link(cap.map_or(rate, |cap| cap.min(rate))), inward: link(rate) }, false)
+        });
+        let work = work.collect();
         let mut duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
         Self {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
             nodes: (0..fleet.hosts()).map(|host| duplex(fleet.link_of(host))).collect(),
-            work: (0..fleet.hosts()).map(|host| (duplex(fleet.link_of(host)), false)).collect(),
+            work,
+            has_send_caps: fleet.max_send_rate.is_some(),
             slow_paths,
             uplinks: (0..fleet.racks.len()).map(|rack| duplex(fleet.uplink_of(rack))).collect(),
             site_links: (0..fleet.sites.count()).map(|_| duplex(fleet.sites.link)).collect(),
@@ -83,6 +91,7 @@ impl Network {
             far_hosts: fleet.far_hosts.clone(),
             storage: link(fleet.storage),
             storage_per_node: (0..fleet.hosts()).map(|host| link(fleet.storage_of(host))).collect(),
+            storage_is_apart: fleet.storage_is_apart,
             small_first: fleet.small_first,
             links,
             cuts: Vec::new(),
@@ -94,7 +103,10 @@ impl Network {
         if matches!(payload, Payload::Chunk(_)) {
             let ((sender, is_sender_slow), (taker, is_taker_slow)) = (self.work[from], self.work[to]);
             path.extend(
-                is_sender_slow.then_some(sender.out).into_iter().chain(is_taker_slow.then_some(taker.inward)),
+                (is_sender_slow || self.has_send_caps)
+                    .then_some(sender.out)
+                    .into_iter()
+                    .chain(is_taker_slow.then_some(taker.inward)),
             );
         }
         let mut passage = self.queue(path, payload, now);
@@ -116,6 +128,7 @@ impl Network {
         let (uplink, node) = (self.uplinks[self.rack_of[to]].inward, self.nodes[to].inward);
         let mut path = vec![self.storage, self.storage_per_node[to], uplink, node];
         path.extend(self.sites.around(self.rack_of[to]).iter().map(|&site| self.site_links[site].inward));
+        path.truncate(if self.storage_is_apart { 2 } else { path.len() });
         self.queue(path, payload, now)
     }
 

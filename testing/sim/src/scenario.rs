@@ -52,6 +52,8 @@ pub struct Fleet {
     pub storage_per_node: f64,
     /// By host: the share of that which it has. Those not listed have all of it.
     pub storage_speeds: Vec<f64>,
+    /// Storage has a network of its own, so its bytes cross no link or uplink.
+    pub storage_is_apart: bool,
     /// One way, between any two hosts.
     pub latency: Time,
     /// By host: what it adds to that. Those not listed add nothing.
@@ -64,6 +66,8 @@ pub struct Fleet {
     /// The fleet's storage budget.
     pub readers: u32,
     pub max_storage_rate: Option<u64>,
+    /// Every agent's `--max-send-rate`.
+    pub max_send_rate: Option<u64>,
     pub stealing: bool,
     /// An agent starts only with its first load.
     pub cold_agents: bool,
@@ -279,6 +283,7 @@ impl Fleet {
             storage: 40e9 / scale,
             storage_per_node: 2e9 / scale,
             storage_speeds: Vec::new(),
+            storage_is_apart: false,
             latency: Time::from_micros(200),
             far_hosts: Vec::new(),
             longest_hold: Time::ZERO,
@@ -287,6 +292,7 @@ impl Fleet {
             readers: 32,
             stealing: true,
             max_storage_rate: None,
+            max_send_rate: None,
             cold_agents: false,
             cores: None,
         }

@@ -16,12 +16,21 @@ use crate::{
 /// Where CPU is short, a link must be so many times slower to earn a verdict. One at a twentieth is still slow.
 const OVERLOAD_MARGIN: f64 = 4.0;
 
+/// A loader that shares its only upstream with two importers gets more than this share of its link.
+const CROWDED_OUT: f64 = 0.25;
+/// Its first trial comes after so long, and lasts as long: speeds need most of that to show the change.
+const TRIAL: Time = ms(2000);
+
 /// What one follower's stats have earned it.
 #[derive(Clone, Copy, Default)]
 pub struct Grade {
     health: Health,
     /// Since when they have earned it another.
     differs_since: Option<Time>,
+    /// Since when it has been in [doubt](Self::doubt), how many trials it has had, and when the last ends.
+    doubted_since: Option<Time>,
+    trials: u32,
+    on_trial_until: Time,
 }
 
 impl Grade {
@@ -37,10 +46,20 @@ impl Grade {
         self.differs_since = None;
     }
 
+    /// Due every tick. A grade that may be its own cause is lifted on trial, half as often each time.
+    pub fn doubt(&mut self, is_in_doubt: bool, now: Time) {
+        let is_in_doubt = is_in_doubt && matches!(self.health, Health::Halved | Health::Slow);
+        self.doubted_since = is_in_doubt.then(|| self.doubted_since.unwrap_or(now));
+        if self.doubted_since.is_some_and(|since| since + TRIAL * (1 << self.trials.min(5)) < now) {
+            *self = Self { trials: self.trials + 1, on_trial_until: now + TRIAL, ..Self::default() };
+        }
+    }
+
     /// The grade changes once it has differed for as long as the finding asks.
     pub fn update(&mut self, (health, after): (Health, Time), lines: &Lines) {
         self.differs_since = (health != self.health).then(|| self.differs_since.unwrap_or(lines.now));
-        if self.differs_since.take_if(|since| lines.waited(*since) >= after).is_some() {
+        let may_change = self.on_trial_until <= lines.now || health == Health::Failed;
+        if self.differs_since.take_if(|since| may_change && lines.waited(*since) >= after).is_some() {
             self.health = health;
         }
     }
@@ -65,7 +84,12 @@ pub struct OutlierDetector {
 
 impl OutlierDetector {
     /// Each follower comes with whether it is loading. `peak` carries the fastest rate from one detector to the next.
-    pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a LinkStats, bool)>, peak: &mut f64) -> Self {
+    pub fn new<'a>(
+        followers: impl Iterator<Item = (Addr, &'a LinkStats, bool)> + Clone,
+        peak: &mut f64,
+    ) -> Self {
+        // Storage may feed a head far faster, but that is no yardstick for those whom a peer feeds.
+        let cap = LinkStats::highest_cap(followers.clone().map(|it| it.1)).map_or(f64::MAX, |cap| cap as f64);
         let (mut detector, mut has_loaders) = (Self::default(), false);
         for (addr, stats, is_loading) in followers {
             // One that knows itself to have fallen clears the other end.
@@ -85,7 +109,7 @@ impl OutlierDetector {
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
         *peak = if has_loaders { peak.max(detector.fastest) } else { 0.0 };
-        detector.fastest = *peak;
+        (detector.fastest, detector.potential) = (peak.min(cap), detector.potential.min(cap));
         detector
     }
 
@@ -98,6 +122,11 @@ impl OutlierDetector {
         if group.clone().any(|addr| self.is_awaited(addr)) {
             group.for_each(|addr| _ = self.awaited.entry(addr).or_default());
         }
+    }
+
+    /// Whether this loader's link has kept up before, and it gets about what the importers would leave it of a mate's upload.
+    pub fn may_be_crowded_out(&self, stats: &LinkStats) -> bool {
+        stats.peaks.link as f64 > self.fastest * SLOW && stats.speed as f64 > self.fastest * CROWDED_OUT
     }
 
     pub fn is_awaited(&self, addr: Addr) -> bool {

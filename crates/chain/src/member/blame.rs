@@ -1,6 +1,6 @@
 //! Why a node has stopped reading its own storage, for itself or for others.
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Failure, Time,
@@ -9,6 +9,8 @@ use crate::{
 
 pub struct OwnBlame {
     failure: Failure,
+    /// The chunks that storage has refused since, or `None` if it has refused the whole version.
+    refused: Option<ChunkSet>,
     began: Time,
     /// When a read last failed like this, and for how long we have been paused since.
     failed_at: Time,
@@ -22,6 +24,7 @@ pub struct OwnBlame {
 impl OwnBlame {
     pub fn new(failure: Failure, now: Time) -> Self {
         Self {
+            refused: failure.chunk().map(|chunk| ChunkSet::from_iter([chunk])),
             failure,
             began: now,
             failed_at: now,
@@ -40,7 +43,18 @@ impl OwnBlame {
         matches!(self.failure, Failure::BadSource(failed, _) if failed != chunk)
     }
 
+    /// The chunks of those `parts` in which storage has refused nothing, if there are any.
+    pub fn sound_parts(&self, parts: &[ChunkSet]) -> Option<ChunkSet> {
+        let (refused, mut sound) = (self.refused.as_ref()?, ChunkSet::default());
+        parts.iter().filter(|part| !part.meets(refused)).for_each(|part| sound.add_all(part));
+        (!sound.is_empty()).then_some(sound)
+    }
+
     pub fn handle_failed(&mut self, failure: &Failure, now: Time) {
+        match (&mut self.refused, failure.chunk()) {
+            (Some(refused), Some(chunk)) => _ = refused.insert(chunk),
+            _ => self.refused = None,
+        }
         if *failure == self.failure {
             (self.failed_at, self.paused) = (now, Time::ZERO);
         }

@@ -19,6 +19,8 @@ use crate::{
 const WIDENING: usize = 4;
 /// A no may have had a passing cause. It lasts this long, or half as long as the load has had no chunk.
 const NO_LASTS: Time = ms(10_000);
+/// With the inquiry and the canvass that follow, a hopeless load still fails within a minute.
+const RESTART: Time = ms(15_000);
 /// Each costs a load that is about to fail a call.
 const MAX_SUPPLIERS: usize = 32;
 
@@ -30,7 +32,7 @@ pub struct Canvass {
     /// It lasts until a chunk comes. So one that says yes, and then fails, cannot keep a load from ending.
     round: Option<Round>,
     helper: Option<Addr>,
-    /// Those who have given this load a chunk. One that restarts may be in no list meanwhile.
+    /// Those who have given this load a chunk, or begun to. One that restarts may be in no list meanwhile.
     suppliers: Vec<Addr>,
     /// When one of them last did.
     supplied: Time,
@@ -76,6 +78,15 @@ impl Canvass {
         self.helper.filter(|_| self.fed + IDLE_BEAT < now)
     }
 
+    /// It may only be restarting. We would wait for it in any case, but those whom we feed do not know of it.
+    pub fn has_just_lost_a_supplier(&self, former_mates: &[Addr], lines: &Lines) -> bool {
+        let is_lost = |it: &Addr| {
+            former_mates.contains(it)
+                || lines.known_failure(*it, self.supplied.saturating_sub(RESTART)).is_some()
+        };
+        lines.now < self.supplied + RESTART && self.suppliers.iter().any(is_lost)
+    }
+
     /// Returns whether the load may fail now. If not, [`Self::poll`] says when.
     pub fn allows_failure(&mut self) -> bool {
         self.is_last_resort = !self.round.as_ref().is_some_and(|round| round.is_over);
@@ -87,7 +98,10 @@ impl Canvass {
         if source == Source::Storage {
             self.handle_own_read(outcome, now);
         }
-        if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed) {
+        // A peer is asked only for what it has offered.
+        let is_first_try =
+            matches!((source, outcome), (Source::Peer(by), Outcome::Failed) if !self.suppliers.contains(&by));
+        if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed || is_first_try) {
             self.supplied = now;
             if !self.suppliers.contains(&by) {
                 self.suppliers.insert(0, by);

@@ -25,6 +25,15 @@ impl Member {
         }
     }
 
+    /// A summons that was hung up before we could answer is from a planner that is done. To seek another would wake it again.
+    pub fn handle_planner_closed(&mut self, conn: ConnId, lines: &mut Lines) {
+        if !self.is_sought && self.follower.has_just_joined(conn, lines.now) {
+            self.follower.leave(lines);
+            self.is_enlisted = false;
+        }
+        self.follower.handle_closed(conn, lines.now);
+    }
+
     pub(super) fn obey(&mut self, command: Command, lines: &mut Lines) {
         match (command, &mut self.load) {
             (Command::ManifestFrom(source), None) if self.want == Want::Manifest => {

@@ -23,6 +23,8 @@ const READ_AHEAD: Time = ms(400);
 const READ_AHEAD_CHUNKS: (f64, f64) = (4.0, 16.0);
 /// A head that is short of CPU also waits if its chain has one part in this many of the load for it.
 const READ_AHEAD_SHARE: u32 = 128;
+/// Under a cap on sending, nobody is judged in less time than so many chunks take.
+const CHUNKS_AT_CAP: f64 = 4.0;
 /// Of the cap on storage, for all who borrow with no grant together.
 const UNBIDDEN_SHARE: f64 = 0.2;
 /// It is divided among no more. Most agents borrow nothing, and one that does would otherwise take hours in a large fleet.
@@ -32,6 +34,8 @@ const LONGEST_UNBIDDEN: Time = ms(40_000);
 
 pub struct Load {
     pub needs: Needs,
+    /// See [`Inventory::parts`](crate::Inventory::parts).
+    pub parts: Vec<ChunkSet>,
     pub downloader: Downloader,
     pub head: Head,
     pub is_running: bool,
@@ -54,6 +58,7 @@ impl Load {
         let (needs, stall_detector) = (Needs::new(manifest), StallDetector::new(now));
         Self {
             needs,
+            parts: Vec::new(),
             downloader: Downloader::default(),
             head: Head::default(),
             is_running: false,
@@ -98,7 +103,10 @@ impl Load {
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
             self.is_condemned = plan.fallen == [lines.me];
             self.downloader.set_fallen(fallen);
-            self.head.abort_borrowing(|lender| fallen.contains(&lender), lines);
+            // A slow lender is better than none.
+            if !self.head.only_borrows {
+                self.head.abort_borrowing(|lender| fallen.contains(&lender), lines);
+            }
         }
     }
 
@@ -362,9 +370,12 @@ impl Load {
         // Our requests queue behind what we send.
         let is_sending_flat_out =
             traffic.sending >= potential * SLOW && traffic.sending * SLOW > traffic.receiving;
+        // Peers may keep to the same cap, and then no speed shows sooner.
+        let at_cap = traffic.send_cap.map(|cap| self.needs.mean_chunk_bytes() * CHUNKS_AT_CAP / cap.max(1.0));
+        let at_cap = Time::from_secs_f64(at_cap.unwrap_or(0.0));
         LinkStats {
             potential: potential as u64,
-            patience_ms: self.needs.patience(traffic).as_millis() as u16,
+            patience_ms: self.needs.patience(traffic).max(at_cap).as_millis().try_into().unwrap_or(u16::MAX),
             has_backlog: self.downloader.is_outpaced(traffic, lines)
                 || lines.is_swamped()
                 || (is_at_ceiling && self.downloader.backlogged(lines).count() > 1),

@@ -115,7 +115,8 @@ impl Member {
     }
 
     pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
-        let Inventory { is_on_disk, manifest, have, restoring, want, part, first, wall_ms } = inventory;
+        let Inventory { is_on_disk, manifest, have, restoring, want, part, parts, first, wall_ms } =
+            inventory;
         if want > self.want {
             (self.blame, self.canvass) = (None, Canvass::new(lines.now));
         }
@@ -149,7 +150,7 @@ impl Member {
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
         news.lost.add_all(&lost);
-        (load.needs.restoring, load.needs.first) = (restoring, first);
+        (load.needs.restoring, load.needs.first, load.parts) = (restoring, first, parts);
         if want == Want::Chunks && load.needs.part != part {
             (load.needs.part, self.blame) = (part, None);
             self.canvass.handle_new_part(lines.now);
@@ -177,7 +178,12 @@ impl Member {
             && load.has_cap()
             && !is_spent;
         let was_checking = load.head.is_checking();
-        self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
+        // What we read for a sound part is no hope for the one that storage refuses.
+        let is_aside =
+            source == Source::Storage && load.head.confined.as_ref().is_some_and(|it| it.contains(chunk));
+        if !is_aside {
+            self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
+        }
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
             let lapsed = self.blame.take_if(|blame| blame.has_lapsed(lines.now));
@@ -192,7 +198,7 @@ impl Member {
             self.blame = None;
         }
         if outcome == Outcome::Landed {
-            self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
+            self.blame.iter_mut().filter(|_| !is_aside).for_each(|blame| blame.handle_landed(lines.now));
             self.gained_at = Some(lines.now);
             self.announce(chunk);
         }
@@ -331,6 +337,7 @@ impl Member {
             crawl: self.crawl(lines),
             is_far: lines.has_far_peer(),
             is_short_of_cpu: self.traffic.is_short_of_cpu,
+            send_cap: self.traffic.send_cap.map(|cap| cap as u64),
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
@@ -389,7 +396,7 @@ impl Member {
             self.follower.leave(lines);
         }
         if let Some(load) = &mut self.load {
-            load.head.only_borrows = self.blame.is_some();
+            load.head.set_blame(self.blame.as_ref(), &load.parts, &load.needs);
             directory.inspect(|it| load.head.lone.handle_directory(it, lines.now));
             let has_lapsed = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
             if has_lapsed {
@@ -406,10 +413,11 @@ impl Member {
             if load.unpaid > 0 {
                 self.follower.send(Message::Unpaid(mem::take(&mut load.unpaid)), lines);
             }
-            self.follower.ask(if has_lapsed { 0 } else { wanted }, &load.needs.part);
+            self.follower.ask(if has_lapsed { 0 } else { wanted }, load.head.readable(&load.needs));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));
-            self.follower.pace = load.head.pace(&load.needs);
+            self.follower.pace =
+                load.head.pace(&load.needs).or_else(|| load.head.likely_pace(&load.needs, &self.traffic));
             self.uploader.flush(load.is_running.then(|| load.needs.left()), load.needs.first.as_ref(), lines);
         }
         self.follower.set_state(self.state(lines));

@@ -4,7 +4,7 @@ use super::{Load, Member, OwnBlame};
 use crate::{
     Directory, Failure, Note, Part, Source, Time, Want,
     talk::{Command, Lines},
-    timing::{DEAD, PENALTY, STALL, STUCK},
+    timing::{DEAD, PENALTY, STUCK},
 };
 
 impl Member {
@@ -19,8 +19,7 @@ impl Member {
     pub fn handle_lending_failed(&mut self, failure: Failure, lines: &mut Lines) {
         // While loads hang on one chunk, we stand down only for failing on that one.
         let checked = self.checked.filter(|_| lines.now < self.checked_at + DEAD);
-        let is_beside_the_point =
-            matches!((&failure, checked), (Failure::BadSource(failed, _), Some(it)) if *failed != it);
+        let is_beside_the_point = failure.chunk().zip(checked).is_some_and(|(failed, it)| failed != it);
         if self.want == Want::Nothing && !is_beside_the_point {
             self.blame_storage(failure, lines);
         }
@@ -45,13 +44,13 @@ impl Member {
     }
 
     /// An inquiry is into the one chunk that everyone was asked to check, and says nothing of a part without it.
-    /// But a part that gets nothing either ends with it, or each would need an inquiry of its own, one after another.
+    /// That waits for an inquiry of its own. But they come one after another, and a hopeless load must fail within a minute,
+    /// so one that has long had nothing ends with any.
     pub(super) fn outlasts_inquiry(&self, now: Time) -> bool {
         let running = self.load.as_ref().filter(|load| load.is_running);
         let Some((load, chunk)) = running.zip(self.checked) else { return false };
-        let is_fed = self.gained_at.is_some_and(|at| now < at + STALL)
-            || load.downloader.windows().any(|window| !window.is_empty());
-        is_fed && !load.needs.part.contains(chunk)
+        (self.canvass.hunger(now) < PENALTY || self.is_fetching_from_peers())
+            && !load.needs.part.contains(chunk)
     }
 
     /// Returns whether the load is to fail now.
@@ -66,9 +65,8 @@ impl Member {
         let is_due = (is_stuck || is_left_out) && !self.load.as_ref().is_some_and(Load::is_fetching);
         let chunk = || {
             let needs = &self.load.as_ref()?.needs;
-            let failed = if let Failure::BadSource(chunk, _) = blame.failure() { Some(*chunk) } else { None };
             let all = 0..needs.manifest.chunk_count();
-            self.checked.into_iter().chain(failed).chain(all).find(|&it| needs.lacks(it))
+            self.checked.into_iter().chain(blame.failure().chunk()).chain(all).find(|&it| needs.lacks(it))
         };
         self.canvass.poll(chunk, is_due, [&known.members, &known.seats, &self.former_mates], lines)
     }
@@ -78,10 +76,8 @@ impl Member {
         match self.load.as_mut().filter(|load| load.is_running) {
             Some(load) if load.is_fetching() => {}
             Some(load) => {
-                let failed = match self.blame.as_ref().map(OwnBlame::failure) {
-                    Some(&Failure::BadSource(chunk, _)) if load.needs.wanted.contains(chunk) => Some(chunk),
-                    _ => None,
-                };
+                let failed = self.blame.as_ref().and_then(|blame| blame.failure().chunk());
+                let failed = failed.filter(|&chunk| load.needs.wanted.contains(chunk));
                 if let Some(chunk) = failed.or(load.needs.wanted.without(&load.needs.restoring).min()) {
                     load.head.check(chunk);
                     load.check_own(chunk, lines);

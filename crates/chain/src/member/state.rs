@@ -1,8 +1,8 @@
 //! What a member says of itself, to its planner and to an operator.
 
-use super::{Member, OwnBlame};
+use super::Member;
 use crate::{
-    Failure, Status, Time, Want,
+    Status, Time, Want,
     talk::{Blame, FollowerState, Lines},
     timing::{DEAD, PENALTY, STALL},
 };
@@ -15,10 +15,8 @@ impl Member {
         // To try once more what has failed already is no reason for others to wait.
         let is_retrying = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
         let has_no_hope = is_blaming && (is_retrying || !running.is_some_and(|load| load.head.is_checking()));
-        let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
-            (Some(&Failure::BadSource(chunk, _)), Some(load)) if load.needs.lacks(chunk) => Some(chunk),
-            _ => None,
-        };
+        let chunk = self.blame.as_ref().and_then(|blame| blame.failure().chunk());
+        let chunk = chunk.filter(|&chunk| running.is_some_and(|load| load.needs.lacks(chunk)));
         // Its link and its storage are in use for another version.
         let is_busy = load.is_none() && self.traffic.in_flight > 0;
         let is_behind =
@@ -28,7 +26,10 @@ impl Member {
         // A refusal comes at once, so a read that lasts is hope after all.
         let is_doubted = self.blame.is_none() && self.want != Want::Nothing && lines.now < self.doubted_until;
         let is_reading = match (running, is_blaming) {
-            (Some(load), true) => load.head.is_borrowing(lines.now),
+            (Some(load), true) => {
+                load.head.is_borrowing(lines.now)
+                    || self.canvass.has_just_lost_a_supplier(&self.former_mates, lines)
+            }
             (Some(load), false) if load.head.own_failures() > 0 => {
                 load.head.may_pass_check(&load.needs, lines.now)
             }

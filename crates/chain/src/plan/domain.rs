@@ -3,7 +3,7 @@
 
 use std::mem;
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
     grants::{
@@ -56,8 +56,8 @@ pub struct DomainPlanner {
     walled: Option<Time>,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
-    /// A load is about to fail for want of a reader, so a slow lender is better than none.
-    pub(super) needs_any_lender: bool,
+    /// A load is about to fail for want of this chunk, so a slow lender or holder is better than none.
+    pub(super) checked: Option<ChunkId>,
     /// The fleet needs more readers than its loaders, or once did.
     pub(super) is_recruited: bool,
     recruiting: Recruiting,
@@ -250,7 +250,7 @@ impl DomainPlanner {
             Command::Check(chunk) => {
                 // A chunk that was read for a check was never granted, so the fleet planner would not hear of it.
                 self.credit(self.roster.held.common(&[chunk].into_iter().collect()));
-                self.needs_any_lender = true;
+                self.checked = Some(chunk);
                 self.roster.tell_all(&Message::Command(command), lines)
             }
             Command::GiveUp | Command::Wait => self.roster.tell_all(&Message::Command(command), lines),
@@ -270,7 +270,8 @@ impl DomainPlanner {
             self.roster.note_outpaced(addr, lines);
         }
         let heads = self.layout.plans.iter().filter(|(_, plan)| plan.permit.heads > 0);
-        self.follower.set_read_rate(self.roster.read_rates.best(heads.map(|(&addr, _)| addr)));
+        self.follower
+            .set_read_rate(self.roster.read_rates.of_domain(heads.map(|(&addr, _)| addr), &self.roster));
     }
 
     fn set_route(&mut self, route: Route) {

@@ -28,7 +28,7 @@ use crate::{
     health::Health,
     ms,
     talk::{Command, ConnId, Lines, Message, Permit, Route, Way},
-    timing::{BEAT, FAR, IDLE_BEAT, SUCCESSION},
+    timing::{BEAT, FAR, IDLE_BEAT, PENALTY, SUCCESSION},
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -64,6 +64,8 @@ pub struct FleetPlanner {
     inquiry: Inquiry,
     /// When those who blame their storage were last told to wait.
     reassured: Time,
+    /// Since when storage has failed every loader, and refused none.
+    outage_began: Time,
     /// See [`Permit::turn`].
     turn: u16,
     /// When it began, and how many chunks had landed by then.
@@ -81,6 +83,7 @@ impl FleetPlanner {
             turn_began: (now, 0),
             born: now,
             last_wanted: now,
+            outage_began: now,
             ..Self::default()
         }
     }
@@ -301,7 +304,11 @@ impl FleetPlanner {
 
     fn hedge(&mut self, lines: &mut Lines) {
         let count = self.roster.chunk_count().unwrap_or(0);
-        let Roster { entries, grants, held, .. } = &mut self.roster;
+        let Roster { entries, grants, held, read_rates, .. } = &mut self.roster;
+        let most = |it: &Entry| {
+            Some((it.addr, read_rates.at_most(it.addr)? as f64 / f64::from(it.state.chunk_bytes.max(1))))
+        };
+        self.hedges.slow = entries.values().filter_map(most).collect();
         let readers = self.routes.iter().filter(|(_, route)| route.permit.heads > 0);
         let takers: Vec<_> = readers
             .filter_map(|(addr, _)| entries.get(addr))
@@ -365,7 +372,12 @@ impl FleetPlanner {
         // A part may have no head, or no lender, until the others have been read.
         let is_taking_turns =
             self.has_parts() && self.can_anyone_read() && !self.roster.grants.granted().is_empty();
-        let must_wait = is_taking_turns || awaits_share || is_reading;
+        // Everyone has tried storage, and has a further turn as others fail. Starving loads would all read the moment it is back.
+        if self.can_anyone_read() || blames().any(|blame| blame.by_any) || !self.is_reading() {
+            self.outage_began = lines.now;
+        }
+        let is_outage = self.outage_began + PENALTY < lines.now;
+        let must_wait = is_outage || is_taking_turns || awaits_share || is_reading;
         if must_wait && self.reassured + IDLE_BEAT <= lines.now {
             self.reassured = lines.now;
             self.roster.tell_all(&Message::Command(Command::Wait), lines);

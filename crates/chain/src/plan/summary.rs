@@ -56,6 +56,7 @@ impl DomainPlanner {
             is_far: all().any(|stats| stats.is_far),
             is_short_of_cpu: self.roster.is_overloaded(),
             may_be_sending: false,
+            send_cap: LinkStats::highest_cap(all()),
         }
     }
 
@@ -76,7 +77,7 @@ impl DomainPlanner {
         let loaders = || self.roster.present().filter(|entry| entry.is_loading());
         let lacking = u64::from(self.roster.lacking());
         match () {
-            _ if self.needs_any_lender || members().any(|it| it.blame.by_any) => Need::Everyone,
+            _ if self.checked.is_some() || members().any(|it| it.blame.by_any) => Need::Everyone,
             _ if self.is_recruited || members().any(|it| it.storage_failures > 0) => {
                 Need::Access(MAX_LENDERS)
             }
@@ -99,9 +100,14 @@ impl DomainPlanner {
         let by_any = blames().any(|blame| blame.by_any);
         // Its own part has been read, so it will soon be free to lend.
         let will_lend = self.roster.present().any(|it| it.state.loaders > 0 && !self.roster.is_in_need(it));
+        // What a member holds is written off when its link falls, but still comes.
+        let is_coming = self.checked.is_some_and(|chunk| {
+            let mut fallen = self.roster.present().filter(|it| it.health == crate::Health::Failed);
+            !self.roster.held.contains(chunk) && fallen.any(|it| it.have.contains(chunk))
+        });
         Blame {
             by_any,
-            is_reading: will_lend || blames().any(|blame| blame.is_reading),
+            is_reading: will_lend || is_coming || blames().any(|blame| blame.is_reading),
             by_all: by_any && self.roster.roll_call.is_over() && self.roster.unblamed().next().is_none(),
             chunk: blames().filter_map(|blame| blame.chunk).filter(|&c| !self.roster.held.contains(c)).min(),
         }
@@ -158,9 +164,9 @@ impl DomainPlanner {
                 .filter(|_| self.roster.roll_call.is_complete())
                 .filter(|entry| entry.state.since.is_none() || !entry.holds(&Part::WHOLE))
                 // What a slow lender has begun to read keeps its borrower waiting.
-                .filter(|entry| entry.is_able() || self.needs_any_lender)
+                .filter(|entry| entry.is_able() || self.checked.is_some())
                 .flat_map(|entry| entry.state.lenders.clone())
-                .take(if self.needs_any_lender { MAX_FEW } else { MAX_LENDERS })
+                .take(if self.checked.is_some() { MAX_FEW } else { MAX_LENDERS })
                 .collect(),
             deposed: seniors
                 .chain(members().flat_map(|state| state.deposed.iter().chain(&state.lost_planner)))

@@ -1,7 +1,11 @@
 //! On the wire, what a message says of parts, disks, overload, failed calls and a change of planner goes ahead of it in an annex.
 //! Most loads send none, and so pay nothing.
 
-use std::{collections::BTreeMap, fmt, mem::swap};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    mem::{replace, swap},
+};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -17,7 +21,8 @@ pub struct Annex {
     #[serde(with = "bounds::few")]
     classes: Vec<Part>,
     to_read: Part,
-    turn: u16,
+    /// A permit's turn, or a reporter's cap on sending.
+    number: u64,
     lost_planner: Option<Addr>,
     fed_by: Option<Addr>,
     one_way: Option<OneWay>,
@@ -44,7 +49,8 @@ impl Annex {
             || match message {
                 Message::Join { state, .. } => by_state(state),
                 Message::Report(it) => {
-                    it.state.as_ref().is_some_and(by_state) || it.stats.is_some_and(|it| it.is_short_of_cpu)
+                    it.state.as_ref().is_some_and(by_state)
+                        || it.stats.is_some_and(|it| it.is_short_of_cpu || it.send_cap.is_some())
                 }
                 Message::Offer(offer) => offer.allowance.is_on_disk,
                 Message::Command(Command::Route(route)) => {
@@ -62,7 +68,11 @@ impl Annex {
             Message::Join { state, .. } => follower = Some(&mut **state),
             Message::Report(report) => {
                 swap(&mut report.ask_of, &mut self.to_read);
-                report.stats.iter_mut().for_each(|it| swap(&mut it.is_short_of_cpu, &mut self.is_pressed));
+                if let Some(stats) = &mut report.stats {
+                    swap(&mut stats.is_short_of_cpu, &mut self.is_pressed);
+                    stats.send_cap =
+                        Some(replace(&mut self.number, stats.send_cap.unwrap_or(0))).filter(|&it| it > 0);
+                }
                 follower = report.state.as_mut();
             }
             Message::Offer(offer) => swap(&mut offer.allowance.is_on_disk, &mut self.is_on_disk),
@@ -74,7 +84,7 @@ impl Annex {
             Message::Command(Command::Route(route)) => {
                 swap(&mut route.ways, &mut self.ways);
                 swap(&mut route.unread, &mut self.to_read);
-                swap(&mut route.permit.turn, &mut self.turn);
+                route.permit.turn = replace(&mut self.number, route.permit.turn.into()) as u16;
                 swap(&mut route.permit.has_far_to_go, &mut self.is_pressed);
             }
             _ => {}

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ConnId, Lines, Message, Role, Standing};
 use crate::{
-    Addr, Level, Proof, Time,
+    Addr, Cause, Level, Proof, Time,
     timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
@@ -233,11 +233,14 @@ impl Election {
 
 impl Knock {
     /// However busy a planner is, its kernel takes the call. And one that has not run for this long resigns on waking.
+    /// One that has said on another line that its link has fallen would only say so again, seconds later.
     fn is_beyond_busy(&self, addr: Addr, lines: &Lines) -> bool {
         let is_reached = self.conn.is_some_and(|conn| lines.is_reached(conn));
-        let has_stopped = lines.known_failure(addr, self.at).is_some();
+        let failure = lines.known_failure(addr, self.at).map(Proof::cause);
         let waited = lines.waited_for_answer(self.at);
-        (!is_reached && waited > DEAD) || (has_stopped && waited > PROOF)
+        (!is_reached && waited > DEAD)
+            || (failure.is_some() && waited > PROOF)
+            || failure == Some(Cause::Fallen(addr))
     }
 
     /// Chains keep running without a planner, so there is no hurry to replace one. Its words may be in our own

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Addr, Directory, Level, Note, Part, Proof, Time,
-    timing::{IDLE_BEAT, PENALTY, PROOF},
+    timing::{IDLE_BEAT, PENALTY, PROOF, TICK},
 };
 
 /// An election knocks on all who are gone, and looks them over as each line ends. If so many of the oldest are, a
@@ -26,6 +26,7 @@ pub struct Follower {
     reported_stats: LinkStats,
     reported_rate: Option<ReadRate>,
     reported: Time,
+    joined: Time,
     /// Builds up until the next report.
     pub news: Report,
     /// See [`Report::pace_ms`].
@@ -59,6 +60,10 @@ impl Follower {
 
     pub fn lost_planner(&self) -> Option<Addr> {
         self.lost.map(|(addr, _)| addr)
+    }
+
+    pub fn has_just_joined(&self, conn: ConnId, now: Time) -> bool {
+        self.planner.is_some_and(|(_, line)| line == conn) && now < self.joined + TICK
     }
 
     pub fn is_dismissed(&self) -> bool {
@@ -149,6 +154,7 @@ impl Follower {
     pub fn join(&mut self, state: FollowerState, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
         (self.news, self.has_asked, self.told) = (Report::default(), false, state.clone());
         (self.reported_stats, self.reported_rate, self.is_dismissed) = Default::default();
+        self.joined = lines.now;
         let (level, follower, state) = (self.level, lines.me, state.into());
         self.send(Message::Join { level, follower, state, have, permit, spent }, lines);
     }

@@ -367,6 +367,17 @@ pub struct LinkStats {
     /// For a domain, most of its members are.
     #[serde(skip)]
     pub is_short_of_cpu: bool,
+    /// The most that its operator lets it send. For a domain, the highest of its members'.
+    #[serde(skip)]
+    pub send_cap: Option<u64>,
+}
+
+impl LinkStats {
+    /// `None` if any of them has no cap. One that has yet to carry anything has not said.
+    pub fn highest_cap<'a>(all: impl Iterator<Item = &'a Self>) -> Option<u64> {
+        let mut known = all.filter(|it| it.send_cap.is_some() || it.speed > 0 || it.peaks.link > 0);
+        known.try_fold(0, |most, it| Some(most.max(it.send_cap?))).filter(|&most| most > 0)
+    }
 }
 
 /// From a planner.

@@ -431,6 +431,7 @@ impl Session {
             restoring,
             want,
             part,
+            parts: self.waiters.parts(&self.turns),
             first,
             wall_ms,
         }));

@@ -68,6 +68,11 @@ impl Waiters {
         Some((wanted, oldest?))
     }
 
+    /// What each of them wants.
+    pub fn parts(&self, turns: &Turns) -> Vec<ChunkSet> {
+        self.fills().filter(|fill| turns.serves(&fill.missing())).map(|fill| fill.part().clone()).collect()
+    }
+
     /// Answers those who can be answered, and forgets those who left. Returns whether any went.
     pub fn settle(&mut self, manifest: Option<&Arc<Manifest>>) -> bool {
         let before = self.seekers.len() + self.fills.len();

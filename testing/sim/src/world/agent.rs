@@ -127,7 +127,8 @@ pub fn key_of(source: Source) -> SourceKey {
 impl Host {
     pub fn new(scenario: &Scenario) -> Self {
         let copies = scenario.models.iter().map(|_| Copy::default()).collect();
-        Self { copies, cache: scenario.memory.map(Cache::new), ..Self::default() }
+        let meter = Meter::new(scenario.fleet.max_send_rate);
+        Self { copies, meter, cache: scenario.memory.map(Cache::new), ..Self::default() }
     }
 }
 
@@ -423,7 +424,8 @@ impl World<'_> {
         let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
         let first = self.scenario.ingest.map(|_| ChunkSet::from_iter([0]));
         let part = Part::new(&copy.wanted(), self.manifests[model].chunk_count());
-        Inventory { manifest, have: copy.have.clone(), want, part, first, wall_ms, ..Inventory::default() }
+        let (have, parts) = (copy.have.clone(), copy.parts.clone());
+        Inventory { manifest, have, want, part, parts, first, wall_ms, ..Inventory::default() }
     }
 }
 

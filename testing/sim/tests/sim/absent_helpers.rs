@@ -104,3 +104,21 @@ fn a_refused_load_is_fed_by_a_mate_that_its_planner_cannot_reach() {
     let cut = strike(2, Fault::Cut(Cut::From(1)));
     assert_served(scenario.at(0.0, cut));
 }
+
+/// It leaves the registry, as one that is told to stop does, so it is not among the absent.
+#[test]
+fn loads_that_a_mate_feeds_wait_for_the_only_holder_to_restart() {
+    // Before its first chunk has landed, and after.
+    for at in [1.1, 2.0] {
+        let mut scenario = racks(&[4]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+        scenario.models[0].chunk_bytes = 4 << 20;
+        let scenario = scenario
+            .at(0.0, for_seconds(100.0, Who::All, Fault::Denied))
+            .at(1.0, Step::Load(Who::Hosts(vec![0, 2, 3]), 0))
+            .at(at, for_seconds(5.0, Who::Host(1), Fault::Crash))
+            .at(at, for_seconds(0.1, Who::Host(1), Fault::EtcdEmptied));
+        for report in play(scenario) {
+            assert_eq!(report.failed_loads, 0, "{report}");
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use chainload_sim::{Fault, Model, Report, Scenario, Step, Time, Who, run};
 use rayon::prelude::*;
 
-use crate::{LOAD_ALL, for_seconds, load, parts::load_part, play, racks};
+use crate::{LOAD_ALL, assert_copies_at_most, for_seconds, load, parts::load_part, play, racks};
 
 fn peak(shape: &[usize], readers: u32, step: Step) -> usize {
     let mut scenario = racks(shape).at(0.0, step);
@@ -158,4 +158,28 @@ fn ranks_that_outnumber_the_readers_take_turns_at_them() {
         scenario.fleet.storage_per_node = 200_000.0;
         assert_ranks_take_turns(scenario, 50, 40);
     });
+}
+
+/// A head gets five times as much from storage as any rack can send.
+#[test]
+fn racks_that_keep_to_the_same_cap_on_sending_read_one_copy() {
+    for shape in [[1; 12], [3; 12]] {
+        let mut scenario = racks(&shape).at(0.1, LOAD_ALL);
+        scenario.models[0] = Model { bytes: 30 << 20, files: 1, chunk_bytes: 1 << 20 };
+        let fleet = &mut scenario.fleet;
+        (fleet.link, fleet.uplink, fleet.storage_per_node) = (125e6, 250e6, 5e6);
+        (fleet.readers, fleet.max_send_rate) = (1, Some(1_000_000));
+        assert_copies_at_most(1.05, scenario);
+    }
+}
+
+#[test]
+fn loads_that_have_starved_through_an_outage_keep_to_the_budget_of_readers() {
+    let mut scenario = racks(&[2; 6]).at(0.0, LOAD_ALL);
+    scenario.models[0] = Model { bytes: 60 << 20, files: 1, chunk_bytes: 1 << 20 };
+    (scenario.fleet.readers, scenario.fleet.storage) = (2, 3e6);
+    scenario.starved *= 2;
+    for report in play(scenario.at(3.0, for_seconds(60.0, Who::All, Fault::StorageErrors(1.0)))) {
+        assert!(report.peak_readers <= 4, "{} read at once: {report}", report.peak_readers);
+    }
 }

@@ -72,3 +72,21 @@ fn a_large_fleet_finds_the_two_idle_nodes_that_can_read_a_version_between_them()
     let scenario = scenario.at(3.0, load(0)).at(3.0, load(5));
     in_every_round(16, || assert_served(&scenario));
 }
+
+/// The holder needs 140 s to send it, and the other rack cannot ask it unless it is the senior.
+#[test]
+fn no_load_fails_while_a_holder_whose_link_has_fallen_feeds_it() {
+    let mut scenario = racks(&[3, 3]).at(0.0, Step::Load(Who::All, 1)).at(3.0, load(0));
+    scenario.models = vec![chainload_sim::Model { bytes: 40 << 20, files: 1, chunk_bytes: 1 << 20 }; 2];
+    let fleet = &mut scenario.fleet;
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (100e6, 200e6, 400e6, 100e6);
+    fleet.set_queues(chainload_sim::ms(100), false);
+    scenario.starved *= 3;
+    let scenario = scenario
+        .at(6.0, for_seconds(900.0, Who::Host(0), Fault::Slow(0.003)))
+        .at(6.0, for_seconds(900.0, Who::All, Fault::Denied))
+        .at(6.1, Step::Load(Who::Hosts((1..6).collect()), 0));
+    for report in play(scenario) {
+        assert_eq!(report.failed_loads, 0, "{report}");
+    }
+}

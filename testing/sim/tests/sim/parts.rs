@@ -158,5 +158,15 @@ fn a_part_that_only_another_rack_can_read_outlasts_a_mates_hopeless_one() {
     let is_served = |report: &chainload_sim::Report| report.waits.iter().any(|it| it.host == 1);
     assert!(play(scenario.clone()).iter().all(is_served));
     let served = play(scenario.at(0.1, load_part(0, 392..400))).into_iter().filter(is_served).count();
-    chainload_abilities::known_bug("N8m", "not served", || assert_eq!(served, 6, "not served"));
+    assert_eq!(served, 6, "not served");
+}
+
+/// Each would need an inquiry of its own. The simulator checks the minute.
+#[test]
+fn forty_hopeless_parts_all_fail_in_time() {
+    for shape in [&[4; 11][..], &[1; 41]] {
+        let bad = racks(shape).at(0.0, crate::for_good(Who::All, Fault::BadSource(4)));
+        let part = |it: Scenario, host: u32| it.at(0.1, load_part(host as usize, host * 8..host * 8 + 8));
+        assert_eq!(run(&(0..40).fold(bad, part), false).unwrap().failed_loads, 40);
+    }
 }

@@ -1,6 +1,6 @@
 //! Agents that have been in service do as well as new ones.
 
-use chainload_sim::{Family, Fault, Past, Report, Scenario, Step, Who, run};
+use chainload_sim::{Family, Fault, Fleet, Model, Past, Report, Scenario, Step, Who, run};
 
 use crate::{
     LOAD_ALL, for_good,
@@ -46,4 +46,17 @@ fn slow_chunks_are_no_failure_while_messages_are_held_up_too() {
         let mut breaches = (0..4).filter_map(|it| play(round() * 4 + it)).map(|it| it.to_string());
         breaches.find(|it| it.contains("proof: Fallen")).inspect(|breach| panic!("{breach}"));
     });
+}
+
+/// Each agent has read a model by itself, a hundred times as fast as its link to its peers can carry.
+#[test]
+fn storage_on_a_quicker_network_makes_no_link_look_fallen() {
+    let mut fleet = Fleet { storage_is_apart: true, ..Fleet::larkspur(vec![4], 1.0) };
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (4e6, 1e9, 1e9, 400e6);
+    let model = Model { bytes: 60 << 20, files: 1, chunk_bytes: 1 << 20 };
+    let scenario = Scenario { models: vec![model; 5], ..Scenario::new(fleet, model) };
+    let alone = |it: Scenario, host: usize| it.at(host as f64 * 20.0, Step::Load(Who::Host(host), host + 1));
+    let scenario = (0..4).fold(scenario, alone).at(100.0, Step::Load(Who::Host(0), 0));
+    let scenario = scenario.at(130.0, Step::Load(Who::All, 0));
+    known_bug_in_some_round("N408", "promise 5 broken", || drop(play(scenario.clone())));
 }

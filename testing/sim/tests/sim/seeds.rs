@@ -217,7 +217,7 @@ mod no_fresh_seed {
 
     #[test]
     fn stays_busy_among_far_nodes() {
-        expect_failure("N10", "going idle broken", Delayed, 91_000_624);
+        in_every_round(64, || assert_pass(&[(Delayed, 91_000_624)]));
         in_every_round(16, || assert_pass(&[(Delayed, 91_001_321)]));
     }
 

@@ -124,3 +124,62 @@ fn a_slow_reader_does_not_keep_the_only_permit() {
 fn a_slow_reader_holds_up_nobody_in_a_rack_of_sixteen() {
     orders::in_every_round(8, || assert_prompt(0.01, fleet(&[16], 4096)));
 }
+
+/// Its reads fail only after 30 s, and then the other member makes them.
+#[test]
+fn a_rack_whose_storage_hangs_holds_up_no_other() {
+    for (chunk_bytes, storage_per_node) in [(1 << 20, 50e6), (128 << 10, 5e6)] {
+        let mut scenario = racks(&[2, 2]).at(0.0, LOAD_ALL);
+        scenario.models[0] = Model { bytes: 60_000_000, files: 1, chunk_bytes };
+        scenario.fleet.storage_per_node = storage_per_node;
+        let limit = scenario.floor() + 10.0;
+        for report in play(scenario.at(1.0, for_seconds(200.0, Who::Rack(0), Fault::HungStorage))) {
+            assert!(report.slowest(false) < limit && report.storage_copies < 1.1, "held up: {report}");
+        }
+    }
+}
+
+/// Quick links, and chunks of 4 MiB.
+fn with_storage_at(bytes_per_second: f64, shape: &[usize], chunks: u64) -> Scenario {
+    let mut scenario = racks(shape);
+    scenario.models[0] = Model { bytes: chunks << 22, files: 1, chunk_bytes: 4 << 20 };
+    let fleet = &mut scenario.fleet;
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (200e6, 400e6, 1e9, bytes_per_second);
+    Scenario { starved: Time::from_secs(600), ..scenario }
+}
+
+#[track_caller]
+fn assert_healthy_within(seconds: f64, scenario: Scenario) {
+    for report in play(scenario) {
+        assert!(report.slowest(false) < seconds, "held up: {report}");
+    }
+}
+
+/// The two healthy hosts need 4 s, and hedges may add four chunks to the twenty.
+#[test]
+fn more_slow_readers_than_the_budget_has_chunks_hold_up_no_other_rack() {
+    for shape in [&[2, 6][..], &[2, 1, 1, 1, 1, 1, 1]] {
+        let slow = for_good(Who::Hosts((2..8).collect()), Fault::SlowStorage(0.01));
+        let scenario = with_storage_at(10e6, shape, 20).at(0.0, slow).at(0.1, LOAD_ALL);
+        assert_healthy_within(4.0 + LIMIT_SECONDS, scenario.clone());
+        assert_copies_at_most(1.2, scenario);
+    }
+}
+
+/// The others have had nothing of it to read, but have loaded another version.
+#[test]
+fn the_slow_reader_of_a_single_chunk_holds_up_no_other_rack() {
+    for host in 0..4 {
+        let mut scenario = with_storage_at(50e6, &[2, 2], 1).at(0.0, Step::Load(Who::All, 1));
+        scenario.models.push(Model { bytes: 40 << 20, ..scenario.models[0] });
+        let slow = for_good(Who::Host(host), Fault::SlowStorage(0.001));
+        assert_healthy_within(LIMIT_SECONDS, scenario.at(5.0, slow).at(6.0, LOAD_ALL));
+    }
+}
+
+#[test]
+fn a_slow_reader_that_wants_more_than_its_mates_holds_up_nobody() {
+    let scenario = with_storage_at(10e6, &[3], 16).at(0.0, for_good(Who::Host(2), Fault::SlowStorage(0.005)));
+    let part = Step::LoadPart(Who::Hosts(vec![0, 1]), 0, (0..15).collect());
+    assert_healthy_within(3.0 + LIMIT_SECONDS, scenario.at(0.1, part).at(0.1, load(2)));
+}

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use chainload_abilities::known_bug;
-
 use super::*;
 
 /// A floor is 25 s, and a chunk takes a link a tenth of a second. Storage needs 8 s.
@@ -36,5 +34,17 @@ fn a_node_that_was_slow_for_a_moment_in_a_rack_of_two_catches_up() {
     let scenario = Scenario::new(Fleet::larkspur(vec![2; 6], 312.5), model).at(0.0, LOAD_ALL);
     let reports = play(scenario.at(4.0, for_seconds(3.0, Who::Host(5), Fault::Slow(0.2))));
     let slowest = reports.iter().map(|it| it.slowest(true)).fold(0.0, f64::max);
-    known_bug("N300", "held up", || assert!(slowest < 35.0, "held up for {slowest} s"));
+    assert!(slowest < 35.0, "held up for {slowest} s");
+}
+
+/// It relays at three quarters of its link's rate, which is too much for it to be judged slow.
+#[test]
+fn a_rack_peer_that_is_short_of_cpu_costs_the_others_little() {
+    let mut fleet = Fleet { latency: chainload_sim::ms(1), ..Fleet::larkspur(vec![8; 4], 312.5) };
+    fleet.set_queues(chainload_sim::ms(20), true);
+    let model = Model { bytes: 2_048_000_000, files: 5, chunk_bytes: 4 << 20 };
+    let scenario =
+        Scenario::new(fleet, model).at(0.0, LOAD_ALL).at(0.0, for_good(Who::Host(5), Fault::SlowWork(0.75)));
+    let ratio = run(&scenario, false).unwrap().over_floor(&scenario);
+    chainload_abilities::known_bug("N409", "held up", || assert!(ratio < 1.15, "held up for {ratio} floors"));
 }

@@ -13,11 +13,11 @@ use chainload_model::{ChunkId, ChunkSet};
 
 pub use self::recall::Recall;
 use self::{channel::Channel, pump::GRANT};
-use super::Lone;
+use super::{Lone, OwnBlame};
 use crate::{
-    Addr, Failure, Outcome, Source, Time, ms,
+    Addr, Failure, Outcome, Part, Source, Time, Traffic, ms,
     talk::{Lines, MAX_ADDRS, Permit},
-    timing::{BEAT, PROOF, RETRY},
+    timing::{BEAT, IDLE_BEAT, PROOF, RETRY},
     transfer::{Needs, Window},
 };
 
@@ -54,6 +54,8 @@ pub struct Head {
     read_bytes: (u64, Time),
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
+    /// It is blamed, but not for these, and we have no lender. So we read these, and no others.
+    pub confined: Option<Part>,
     /// Our link has fallen, so we borrow nothing that we can read ourselves.
     has_fallen: bool,
     has_let_go: bool,
@@ -81,6 +83,7 @@ impl Default for Head {
             channels,
             doubted,
             only_borrows: false,
+            confined: None,
             has_fallen: false,
             has_let_go: false,
             is_resting: false,
@@ -124,6 +127,19 @@ impl Head {
             channel.is_outpaced =
                 outpaced.contains(if let Source::Lender(lender) = source { lender } else { &me });
         }
+    }
+
+    /// Due before each [`Self::pump`].
+    pub fn set_blame(&mut self, blame: Option<&OwnBlame>, parts: &[ChunkSet], needs: &Needs) {
+        let sound = blame.filter(|_| self.permit.lenders.is_empty()).and_then(|it| it.sound_parts(parts));
+        let sound = sound.filter(|it| !it.is_subset(&needs.have));
+        self.confined = sound.map(|it| Part::new(&it, needs.manifest.chunk_count()));
+        self.only_borrows = blame.is_some() && self.confined.is_none();
+    }
+
+    /// What our grants must lie in.
+    pub fn readable<'a>(&'a self, needs: &'a Needs) -> &'a Part {
+        self.confined.as_ref().unwrap_or(&needs.part)
     }
 
     pub fn has_far_to_go(&self) -> bool {
@@ -213,6 +229,12 @@ impl Head {
     /// What a whole chunk has lately taken on our own link to storage.
     pub fn pace(&self, needs: &Needs) -> Option<Time> {
         self.channels[&Source::Storage].depth.usual(needs.manifest.chunk_bytes())
+    }
+
+    /// For a head that has had nothing to read, going by another version. That may lie in a quicker place, so this is never under a second.
+    pub fn likely_pace(&self, needs: &Needs, traffic: &Traffic) -> Option<Time> {
+        let speed = traffic.read_speed.filter(|_| self.own_reads().0.is_empty())?;
+        Some(Time::try_from_secs_f64(f64::from(needs.manifest.chunk_bytes()) / speed).ok()?.max(IDLE_BEAT))
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (Source, &Window)> {

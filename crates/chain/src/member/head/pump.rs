@@ -39,7 +39,7 @@ impl Head {
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         self.is_resting &= !self.must_check() && self.windows().any(|window| !window.is_empty());
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
-        let useful = needs.part.select(self.granted.without(&needs.have));
+        let useful = self.readable(needs).select(self.granted.without(&needs.have));
         self.returned.add_all(&self.granted.without(&useful));
         self.granted = useful;
         if must_borrow && self.permit.lenders.is_empty() {

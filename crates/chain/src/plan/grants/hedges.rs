@@ -2,7 +2,8 @@
 //!
 //! Promise 5 allows each domain one read of a chunk, and a hedge is an ordinary grant, which a domain that has read the
 //! chunk declines. A read must have waited several times what whole chunks have lately taken some domain,
-//! so a store that is slow for everyone is read once.
+//! so a store that is slow for everyone is read once. A hedge adds only what the late read has brought, so the budget
+//! pays for many where that is known to be little.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{purse::Purse, table::GrantTable};
 use crate::{
     Addr, Time, lot,
-    timing::{BEAT, LATE_READ},
+    timing::{BEAT, IDLE_BEAT, LATE_READ},
 };
 
 /// How many times quicker that domain must be.
@@ -26,7 +27,10 @@ const MAX_LATE: usize = 1024;
 #[derive(Default)]
 pub struct Hedges {
     late: BTreeMap<ChunkId, Late>,
-    spent: u32,
+    /// By the late reader: how many of its reads have been hedged, and for how long those ran between them.
+    spent: BTreeMap<Addr, (u32, Time)>,
+    /// The most chunks a second that some domains' late readers get. The others' may get any number.
+    pub slow: BTreeMap<Addr, f64>,
     /// Granted twice on purpose.
     pub granted: ChunkSet,
 }
@@ -73,12 +77,24 @@ impl Hedges {
         let quickest = takers.iter().map(|it| it.pace).min().unwrap_or(Time::MAX);
         let mut hedges = BTreeMap::<Addr, ChunkSet>::new();
         for (&chunk, late) in &mut self.late {
+            let waited = now - late.heard + LATE_READ;
+            // The late read is stopped once the chunk has come round, which takes about a second.
+            let (reads, ran) = self.spent.get(&late.reader).copied().unwrap_or_default();
+            let then = (reads + 1, ran + waited + IDLE_BEAT);
+            let cost = |reader, (reads, ran): (u32, Time)| {
+                self.slow.get(&reader).map_or(f64::MAX, |rate| rate * ran.as_secs_f64()).min(reads.into())
+            };
+            let others = self.spent.iter().filter(|(reader, _)| **reader != late.reader);
+            let fits = || {
+                let price = cost(late.reader, then);
+                price == 0.0
+                    || price + others.map(|(&reader, &it)| cost(reader, it)).sum::<f64>() <= budget.into()
+            };
             // One that was declined or stolen has cost nothing, and is offered again.
             let is_open = match late.hedged {
                 Some((taker, at)) => !grants.is_granted(taker, chunk) && at + BEAT < now,
-                None => self.spent < budget && now - late.heard + LATE_READ >= LEAST_WAIT,
+                None => waited >= LEAST_WAIT && fits(),
             };
-            let waited = now - late.heard + LATE_READ;
             let is_fit = |it: &&Taker| {
                 it.pace < waited && !it.declined.contains(chunk) && grants.would_read(it.addr, chunk)
             };
@@ -86,7 +102,9 @@ impl Hedges {
             if let Some(taker) = fit.min_by_key(|it| lot(it.addr, chunk.into()))
                 && !purse.buy([chunk].into_iter().collect(), &grants.first).is_empty()
             {
-                self.spent += u32::from(late.hedged.replace((taker.addr, now)).is_none());
+                if late.hedged.replace((taker.addr, now)).is_none() {
+                    self.spent.insert(late.reader, then);
+                }
                 grants.grant_too(taker.addr, chunk);
                 self.granted.insert(chunk);
                 hedges.entry(taker.addr).or_default().insert(chunk);

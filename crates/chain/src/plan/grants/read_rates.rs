@@ -43,11 +43,19 @@ impl ReadRates {
         self.rates.remove(&addr);
     }
 
-    /// A domain's, for the fleet's planner.
-    pub fn best(&self, heads: impl Iterator<Item = Addr>) -> Option<ReadRate> {
-        let rate =
-            heads.filter_map(|it| self.rates.get(&it)).filter(|it| it.is_timed).map(|it| it.rate).max()?;
-        Some(ReadRate { rate, is_timed: true, ..ReadRate::default() })
+    /// A domain's, for the fleet's planner: that of its best head, and the most that any slow or failing reader gets.
+    pub fn of_domain(&self, heads: impl Iterator<Item = Addr>, roster: &Roster) -> Option<ReadRate> {
+        let best =
+            heads.filter_map(|it| self.rates.get(&it)).filter(|it| it.is_timed).map(|it| it.rate).max();
+        let most = |it: &Entry| (it.state.storage_failures > 0).then_some(0).or(self.at_most(it.addr));
+        let readers = roster.present().filter(|it| it.is_loading());
+        let at_most = readers.filter_map(most).max().map(|rate| AtMost { rate, has_paused: false });
+        let rate = ReadRate { rate: best.unwrap_or(0), at_most, is_timed: best.is_some(), is_fresh: false };
+        (best.is_some() || at_most.is_some()).then_some(rate)
+    }
+
+    pub fn at_most(&self, addr: Addr) -> Option<u64> {
+        Some(self.rates.get(&addr)?.at_most?.rate)
     }
 
     pub fn goes_last(&self, addr: Addr) -> bool {
@@ -78,7 +86,9 @@ impl ReadRates {
 
     fn find_outpaced(&self, roster: &Roster) -> BTreeSet<Addr> {
         let could_replace = |quick: &Entry, slow: &Entry| {
-            is_reader(quick) && (!slow.is_loading() || quick.state.part.covers(&slow.state.part))
+            let (part, granted) = (&quick.state.part, roster.grants.granted_to(slow.addr));
+            is_reader(quick)
+                && (!slow.is_loading() || part.covers(&slow.state.part) || part.count(&granted) > 0)
         };
         let is_outpaced = |slow: &Entry, most: AtMost| {
             // One that pauses may be waiting behind the others, so they must have finished.

@@ -46,6 +46,9 @@ impl Roster {
         self.is_shared = lines.may_be_busy(self.level);
         // Hundreds of small versions would otherwise add up to tens of thousands of beats a second.
         let beat = if self.is_shared { beat.max(IDLE_BEAT) } else { beat };
+        // That one has all the lanes, which leave it no upload to show whether the others have healed.
+        let has_sole_exporter = self.level == Level::Domain
+            && self.present().filter(|it| it.is_loading() && it.health == Health::Good).count() == 1;
         let mut departed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
@@ -65,6 +68,8 @@ impl Roster {
                     || detector.starves_a_loader(entry.addr));
             let was_slow = entry.grade.is_slow();
             entry.grade.update(if is_excused { (Health::Good, Time::ZERO) } else { finding }, lines);
+            let is_in_doubt = has_sole_exporter && entry.is_loading() && detector.may_be_crowded_out(&stats);
+            entry.grade.doubt(is_in_doubt, lines.now);
             // Fetches from a slow link stall. If more than that was wrong with it, it is soon accused again.
             entry.quarantine.take_if(|_| was_slow && !entry.grade.is_slow());
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > grace;
