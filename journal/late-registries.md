@@ -70,7 +70,7 @@ Cards in the files' names would spare the first reading too, but agents of 0.4.0
 
 ## Cold starts on real agents
 
-Each is one run, in which every blank agent loaded 2 MiB. **The goal of 1.5 copies with 1,000 agents is not shown.** The server was confined to two cores, but shared them with other work, and the fleet got 3 to 6 cores in all.
+Each is one run, in which every blank agent loaded 2 MiB. These miss the goal of 1.5 copies with 1,000 agents, which [a quiet machine meets](#on-a-quiet-machine). The server was confined to two cores, but shared them with other work, and the fleet got 3 to 6 cores in all.
 
 | registry | agents | cores that the server got | gave up on it | lists | copies | slowest, s |
 | --- | --: | --: | --: | --: | --: | --: |
@@ -85,3 +85,19 @@ In the fourth row every agent had its view, and the copies came from agents that
 
 In the third, the server spent 34 CPU-s. By the costs above, over a third of that went on 5,500 reads and 2,600 writes that are no part of joining, which we take to be mostly times of use.
 Those should yield to agents that have yet to join, and do not.
+
+### On a quiet machine
+
+These are of 5b56cb7c, on 32 cores that ran nothing else and were at most half busy. 1,000 blank agents started in one instant, and each loaded 2 MiB. Every load succeeded, and **each run read 1.00 copies.**
+
+| registry | domains | lists | answers of 429, at least | median, s | slowest, s |
+| --- | --- | --: | --: | --: | --: |
+| Kubernetes with two cores | one | 1,011 | 3,365 | 8.8 | 27.2 |
+| the same again | one | 1,011 | 2,509 | 5.6 | 21.7 |
+| Kubernetes with two cores | racks of 16 | 1,005 | 2,431 | 5.7 | 11.9 |
+| Kubernetes, 5 s late | racks of 16 | 1,004 | 67 | 29.7 | 35.9 |
+| Kubernetes, 5 s late | one | 1,002 | 1,380 | 31.7 | 32.9 |
+| etcd, 5 s late | racks of 16 | | | 19.6 | 20.6 |
+
+In the first run three living agents were swept out, and registered again. Their heartbeats had probably been throttled, but that was not traced.
+A server that is both small and late was not tried, nor was a directory.

@@ -37,6 +37,7 @@ The last column also ends a turn whose chunks have all been granted. Before, suc
 
 **The design.** Planners report what has landed, at its true size, and members report what they read without a grant. While that is over half a second and two orders ahead of the cap, the bucket fills at a fifth of its rate.
 It does not stop, or denied loads could starve all others. And a version that has read nothing for 5 s gets one order in 5 s, even if nobody else wants the cap.
+The worst 5 s after that outage now have 25 MB, of 20 allowed. It costs a stalled version up to 5 s for its next grant.
 
 | option | why not |
 | --- | --- |

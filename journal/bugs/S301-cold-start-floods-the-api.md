@@ -7,7 +7,7 @@ Status: fixed
 A good list was dropped unless the watch was granted too. A cancelled request took the whole pool of connections with it. Until the first pulse, every agent sent a heartbeat every 3 s.
 And the wait for a first view ended at 30 s, though the server was answering.
 **Fix.** One list, from the server's cache; heartbeats apart from the session; a wait that each answer prolongs. [The design and its figures](../late-registries.md#kubernetes).
-1,000 agents now make 1,010 lists, where they made 2,589. That they read one copy beside a server with two whole cores is [yet to be shown](../late-registries.md#cold-starts-on-real-agents).
+1,000 agents now make 1,010 lists, where they made 2,589. Beside a server with two whole cores they [read one copy](../late-registries.md#on-a-quiet-machine), in three runs of three.
 **Test.** In `crates/registry/tests/registry/api_client.rs`, `neither_a_failed_heartbeat_nor_a_refused_or_ended_watch_costs_a_view_or_a_second_list` and
 `one_request_with_no_answer_costs_no_connection_that_others_are_answered_on`. In `publisher.rs`, `a_registry_that_is_answering_is_awaited_for_longer_but_not_for_a_minute`.
 **Cost.** An agent that dies within 15 s of its start stays a member for up to 25 s, even in a small fleet. A command waits up to 24 s for a silent server, and 45 s for one that throttles it, where it waited 8.

@@ -5,7 +5,7 @@ Status: fixed
 
 **Cause.** A sweep took two lists in a row and then a rest, or 13 s. Only 5 s of that counted against a heartbeat, as [S302](S302-slow-api-keeps-the-dead.md) had ruled for a server that throttles.
 
-**Fix.** The two lists go together, and sweeps go by the clock. So all the time counts while a round trip takes up to 5 s.
+**Fix.** The two lists go together, and sweeps go by the clock. So all the time counts while a round trip takes up to 5 s. One of twelve real agents left after 42.6 s, and in the test it takes 27 to 32.
 
 **Test.** `crates/registry/tests/registry/late.rs::a_dead_agent_leaves_within_45_seconds_while_the_api_server_is_five_seconds_late`.
 
