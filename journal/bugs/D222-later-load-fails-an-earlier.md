@@ -19,4 +19,4 @@ A separate test of the fix found [D405](D405-reader-preempts-in-vain.md), and th
 
 **Test.** `test_a_load_that_lacks_real_room_queues_behind_one_that_has_it` was the expected failure, and `test_a_load_that_is_too_large_for_the_file_system_takes_no_page` is new. The first case ran 12 times with no failure.
 
-**Cost.** A `statvfs` for each admission. A load that waits for real room starts no drain, so overlapping leases can keep it out, where it used to fail. Another program's files can still fail a load that has begun, or that has `--no-wait`.
+**Cost.** A `statvfs` for each admission. Another program's files can still fail a load that has begun, or that has `--no-wait`.

@@ -166,6 +166,31 @@ def test_a_half_cached_version_that_lacks_real_room_gives_75_too(cluster: Cluste
     assert starts(agent, halved)
 
 
+def test_a_load_evicts_again_if_an_idle_copy_has_given_back_less_than_its_charge(cluster: Cluster) -> None:
+    agent = with_less_ram_than_its_cap(cluster)
+    read = cluster.publish("a", {f"f{it}": os.urandom(4096) for it in range(100, 400)})
+    for last in range(10):
+        assert starts(agent, read, f"--only=f[12]??,f30{last}")
+    idle = publish(cluster, "z", 22)
+    assert all(starts(agent, idle) for _ in range(3))
+    assert starts(agent, publish(cluster, "b", 14))
+
+
+def test_overlapping_leases_do_not_starve_a_load_of_real_room(cluster: Cluster) -> None:
+    agent = with_less_ram_than_its_cap(cluster)
+    served, queued = publish(cluster, "a", 20), publish(cluster, "b", 20)
+    lease = chainload.open(served, socket=agent.socket)
+    reader = agent.spawn("run", queued, "--timeout=90", "--", "true")
+    while reader.poll() is None:
+        time.sleep(0.2)
+        with lease:
+            try:
+                lease = chainload.open(served, socket=agent.socket, wait_for_room=False)
+            except chainload.Error:
+                break
+    assert reader.wait() == 0, "it has starved"
+
+
 def test_a_load_that_is_too_large_for_the_file_system_takes_no_page(cluster: Cluster, held) -> None:
     agent, large = with_less_ram_than_its_cap(cluster, store=held.url), {"w.bin": os.urandom(40 << 20)}
     words = ["run", cluster.publish("a", large), "--timeout=20", "--", "true"]

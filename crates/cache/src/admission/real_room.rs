@@ -1,7 +1,7 @@
 //! Queues a load that fits its tier, but not what other loads and leases leave of the file system beneath it. No I/O.
 
 use crate::{
-    AdmitError, Obstacle, Tier,
+    AdmitError, Obstacle, Priority, Tier,
     admission::{demand::Demand, refusal::explain},
     ledger::{
         Ledger,
@@ -36,6 +36,15 @@ impl<R: StoredReplica> Entry<R> {
         let measured = is_measured.then(|| self.replica.measure()).flatten();
         self.charge - measured.unwrap_or_else(|| self.replica.chunks.lock().bytes)
     }
+}
+
+/// The caps, or less where a file system is smaller.
+pub(super) fn real_caps(tiers: &impl TierBackend) -> Space {
+    let mut caps = tiers.caps();
+    for file_system in tiers.file_systems() {
+        file_system.tiers.iter().for_each(|&tier| caps[tier] = caps[tier].min(file_system.size_bytes));
+    }
+    caps
 }
 
 /// For a load that is about to reserve `growth`. If no wait would help and it can harm no other, it may try.
@@ -83,7 +92,12 @@ pub(super) fn check_real_room<M: TierBackend>(
             version.preempt.send_replace(());
             return Err(MAKING_ROOM);
         }
-        return Err((explain(demand, ledger, &plan), WaitKind::Aside));
+        // Only these can be helped by a drain.
+        let is_blocked = waits_for_leases && is_crowded && demand.priority == Priority::Reader;
+        return Err((
+            explain(demand, ledger, &plan),
+            if is_blocked { WaitKind::Blocked } else { WaitKind::Aside },
+        ));
     }
     Ok(None)
 }

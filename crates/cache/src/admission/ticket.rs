@@ -14,6 +14,7 @@ use crate::{
         demand::{Demand, is_copying},
         item::Item,
         passing::pass,
+        real_room::real_caps,
         refusal::{check_lost_room, check_own_room, never_fits},
         room::Room,
         step::{Move, next_step, take_step},
@@ -24,7 +25,7 @@ use crate::{
         contents::ReplicaId,
         entry::{Claim, Purpose},
         need::Asker,
-        plan::{Spot, Step},
+        plan::{RoomPlan, Spot, Step},
         rise::Rise,
     },
     queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
@@ -371,7 +372,7 @@ impl Ticket {
         }
         drains.review(now, leases, |lasting| {
             let (placement, asker) = (self.demand.placement, Asker::AfterDrain(lasting));
-            let plan = &self.demand.plan(ledger, asker);
+            let plan = &RoomPlan { caps: real_caps(&ledger.tiers), ..self.demand.plan(ledger, asker) };
             let needs = &self.demand.needs(ledger, plan);
             plan.wait_for(needs, placement).is_none()
                 || Room { ledger, plan, needs, placement, asker }.cut_into_kept().is_some()

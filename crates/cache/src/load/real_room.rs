@@ -15,16 +15,16 @@ use crate::{
 /// Due once a load has been admitted, and before it writes.
 pub(super) async fn make_real_room(fill: &Fill, asker: Asker<'_>) {
     let ledger = &fill.copier.ledger;
-    if fill.is_complete() || !evict_for(&mut ledger.lock(), fill, asker) {
-        return;
-    }
     let is_freeing = |ledger: &mut Ledger| {
         ledger.refresh();
         Tier::MEMORY.iter().any(|&tier| ledger.imminent()[tier] > 0)
             && !has_room(ledger, fill)(Space::default())
     };
-    while is_freeing(&mut ledger.lock()) {
-        tokio::time::sleep(POLL_INTERVAL).await;
+    // A copy may give back less than it was charged, so one round may not be enough.
+    while !fill.is_complete() && evict_for(&mut ledger.lock(), fill, asker) {
+        while is_freeing(&mut ledger.lock()) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }
 
