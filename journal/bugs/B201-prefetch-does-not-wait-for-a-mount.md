@@ -8,7 +8,7 @@ If the node has the version cached, `prefetch` exits with 66 and wrongly says th
 
 **Cause.** Both look up their version before they begin, and only a load repeats a failed step (`crates/agent/src/loads/unmounted.rs`).
 
-**Fix.** Both repeat a request that the agent has refused for want of the mount, and say so once. `prefetch --timeout` ends that.
+**Fix.** Both repeat a request that the agent has refused for want of the mount, and say so once. `prefetch --timeout` ends that. `pin` has none, and every command must answer within a minute, so it exits with 124 after 45 s.
 To the agent, a record that such a store lacks is an outage (`Store::doubting_absence`), so a cached version is staged, and a bare mount point with a stray file in it counts too.
 
 **The fix bred a bug,** which a separate test found: a cached digest under a mistyped name was recorded as a rollout. The name must now be one that the node or a peer has confirmed (`test_a_mistyped_prefetch_waits_for_the_mount_and_is_then_refused`).

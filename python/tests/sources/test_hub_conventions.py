@@ -74,6 +74,14 @@ def test_what_a_purge_has_taken_is_fetched_again_however_it_is_asked_for(
     assert next(failures, None) is None
 
 
+def test_a_lost_manifest_is_made_again_from_the_files_that_were_chosen(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", (files := checkpoint()) | {"original/large.bin": os.urandom(1 << 20)})
+    machine.run(URL, "--job=0", "--", "true", CHAINLOAD_EXCLUDE="original")
+    next(machine.store.glob(".chainload/manifests/*")).unlink()
+    before = sent(hub)
+    assert machine.run(URL, "--job=1", "--", *FINGERPRINT) == fingerprint(files) and sent(hub) == before
+
+
 def test_a_name_in_other_letters_is_not_downloaded_again(hub: Hub, machine: Machine) -> None:
     hub.push("Org/Llama", files := checkpoint())
     hub.renamed["org/llama"] = "Org/Llama"

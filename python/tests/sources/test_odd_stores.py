@@ -490,6 +490,10 @@ def test_prefetch_and_pin_wait_for_such_a_store_too(
     assert command.wait() == 0
 
 
+def test_pin_does_not_wait_for_ever_for_a_mount(cluster: Cluster) -> None:
+    assert cluster.add_agent().spawn("pin", "m:prod").wait(timeout=100) == 124
+
+
 def test_a_mistyped_prefetch_waits_for_the_mount_and_is_then_refused(cluster: Cluster) -> None:
     ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
     agent.command("run", ref, "--", "true", check=True)

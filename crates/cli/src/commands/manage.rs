@@ -1,5 +1,7 @@
 //! `pin`, `unpin` and `evict`, on this node or on many.
 
+use std::time::{Duration, Instant};
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
@@ -16,6 +18,9 @@ use super::{
     scope::{once_mounted, resolve_among},
 };
 use crate::output;
+
+/// `pin` has no `--timeout`, and must answer within a minute.
+const MOUNT_PATIENCE: Duration = Duration::from_secs(45);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,7 +51,11 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let client = args.version.socket.client();
     let targets = args.scope.targets();
     let resolve = || resolve_among(targets.as_ref(), &args.version.model, &client);
-    let model = if action == Action::Pin { once_mounted(None, resolve) } else { resolve() }?;
+    let model = if action == Action::Pin {
+        once_mounted(Some(Instant::now() + MOUNT_PATIENCE), resolve)
+    } else {
+        resolve()
+    }?;
     let Some(targets) = targets else {
         let outcome = client.manage(action, &model)?;
         if outcome == Outcome::DoneUntilReboot {

@@ -17,7 +17,7 @@ use crate::{
 const GRAIN_SECONDS: u64 = 2;
 
 /// The default is this machine's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Clock {
     ahead_seconds: i64,
 }

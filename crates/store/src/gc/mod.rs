@@ -50,8 +50,8 @@ impl Store {
 
     /// `ask` is called for every survey. [`Self::end_gc`] must follow.
     pub async fn gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
-        self.check_is_mounted().await?;
-        let mut surveyor = Surveyor::start(self, Clock::of(self).await?, policy, ask).await?;
+        let mut surveyor = Surveyor::start(self, Clock::default(), policy, ask).await?;
+        surveyor.use_the_stores_clock().await?;
         self.close_all(&mut surveyor).await?;
         // What is needed again should not wait for the deletions. To retire takes the room that they make.
         let mut done = BTreeMap::new();

@@ -63,6 +63,18 @@ impl<'a> Surveyor<'a> {
         Ok(surveyor)
     }
 
+    /// That takes a write, which a run in doubt does not make.
+    pub async fn use_the_stores_clock(&mut self) -> Result<(), StoreError> {
+        if self.policy.grace.is_some() {
+            self.clock = Clock::of(self.store).await?;
+        }
+        if self.clock == Clock::default() {
+            return Ok(());
+        }
+        (self.verdicts, self.took) = Default::default();
+        self.look_again().await
+    }
+
     /// Due just before each change.
     pub async fn keep_fresh(&mut self) -> Result<(), StoreError> {
         while self.stale_at.is_none_or(|it| Instant::now() > it.0 || SystemTime::now() > it.1) {

@@ -11,7 +11,8 @@ use super::{
     hub::Revision,
 };
 use crate::{
-    Job, Selection, Store, StoreError, backend::Backend, blocking, layout::is_upload, retry::retrying,
+    DEFAULT_CHUNK_BYTES, Job, Selection, Store, StoreError, backend::Backend, blocking, layout::is_upload,
+    retry::retrying,
 };
 
 /// Requests under way for a file.
@@ -44,7 +45,7 @@ impl Store {
     }
 
     async fn fetch_what_is_lost(&self, commit: &str, model: &ModelRef) -> Result<(), StoreError> {
-        let (record, manifest) = (retrying(|| self.record(model)).await?, self.manifest(model).await?);
+        let record = retrying(|| self.record(model)).await?;
         let copy = record.places().find(|it| is_upload(&it.folder));
         let (Backend::Directory(directory), Some(copy)) = (&*self.backend, copy) else { return Ok(()) };
         let place = |name: &str| directory.root().join(copy.path_of(name));
@@ -53,19 +54,38 @@ impl Store {
                 .metadata()
                 .map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| it.len() < size)
         };
-        let lost = Vec::from_iter(manifest.files().iter().filter(|it| is_lost(&it.path, it.size)));
-        if lost.is_empty() {
-            return Ok(());
-        }
+        let manifest = match self.manifest(model).await {
+            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => None,
+            manifest => Some(manifest?),
+        };
+        let is_whole = match &manifest {
+            Some(manifest) => !manifest.files().iter().any(|it| is_lost(&it.path, it.size)),
+            None => {
+                let files = self.files_at(&format!("{}/", copy.folder)).await?;
+                (files.len(), files.values().map(|it| it.size).sum()) == (record.files, record.bytes)
+            }
+        };
         // All the rest of the version waits for them, however small they are.
-        let job = Job::of(manifest.total_bytes());
-        for blob in job.run(self.sources.downloads(commit, &Selection::default())).await?.1 {
+        let (job, all) = (Job::of(record.bytes), &Selection::default());
+        let blobs = if is_whole { Vec::new() } else { job.run(self.sources.downloads(commit, all)).await?.1 };
+        if !is_whole && manifest.is_none() && blobs.len() != record.files {
+            return Err(StoreError::NotAtSource(format!(
+                "the copy of {commit} has lost files, and the list of those that were chosen; run `chainload publish \
+                 hf://{0} --upload --name {0} --store {self}`",
+                model.name
+            )));
+        }
+        for blob in blobs {
             if let Content::File(name) = &blob.content
-                && lost.iter().any(|it| it.path == *name)
+                && manifest.as_ref().is_none_or(|it| it.files().iter().any(|it| it.path == *name))
+                && is_lost(name, blob.size)
             {
                 tracing::info!("fetching {name} again, since the copy in the store has lost it");
                 job.run(self.fetch_to(&place(name), blob)).await?;
             }
+        }
+        if manifest.is_none() {
+            Box::pin(self.publish(&copy.folder, &model.name, all, DEFAULT_CHUNK_BYTES, |_, _| {})).await?;
         }
         Ok(())
     }

@@ -118,11 +118,6 @@ pub fn refetch(
     download(commit.unwrap_or(&exact), &words, store, timeout)
 }
 
-/// For a copy that has lost its manifest.
-pub fn publish_again(commit: &str, name: &str, store: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
-    download(commit, &["publish", commit, "--upload", &format!("--name={name}")], store, timeout)
-}
-
 /// `words` are those of the subcommand that does it.
 fn download(url: &str, words: &[&str], store: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
     if chainload_store::is_hub_offline() {

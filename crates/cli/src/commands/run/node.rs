@@ -54,7 +54,6 @@ pub struct Node {
     is_own_store: bool,
     own_agent: Option<OwnAgent>,
     has_refetched: bool,
-    has_republished: bool,
     has_rejoined: bool,
 }
 
@@ -81,7 +80,6 @@ impl Node {
                 is_own_store: false,
                 own_agent: None,
                 has_refetched: false,
-                has_republished: false,
                 has_rejoined: false,
             });
         }
@@ -96,7 +94,6 @@ impl Node {
             is_own_store,
             own_agent: Some(agent),
             has_refetched: false,
-            has_republished: false,
             has_rejoined: false,
         })
     }
@@ -179,17 +176,9 @@ impl Node {
             return join(agent, &time_left, &mut Meter::new(label));
         }
         match kind {
-            Some(RefusalKind::BadSource) if self.is_own_store && !self.has_refetched => {
+            Some(RefusalKind::BadSource | RefusalKind::UnknownVersion | RefusalKind::BadManifest) if self.is_own_store && !self.has_refetched => {
                 self.has_refetched = true;
                 commits.try_for_each(|(model, url)| first_use::refetch(url.as_deref(), model, &agent.store, time_left()))
-            }
-            Some(RefusalKind::UnknownVersion | RefusalKind::BadManifest) if self.is_own_store && !self.has_republished => {
-                self.has_republished = true;
-                let is_meant = |model: &ModelRef| error.to_string().contains(&model.short());
-                let Some((model, Some(url))) = commits.find(|it| is_meant(it.0)) else {
-                    return Err(explain(error, label));
-                };
-                first_use::publish_again(&url, &model.name, &agent.store, time_left())
             }
             Some(RefusalKind::TooLarge) => Err(explain(error, label).context(
                 "the model must fit in /dev/shm (in Docker, see --shm-size), and in half of the memory unless CHAINLOAD_RAM_SIZE allows more",

@@ -380,3 +380,14 @@ async fn a_denied_manifest_makes_no_run_forget_an_upload() {
     fates(store, &ruthless()).await;
     assert_eq!(bytes_in(&root.join("chainload-uploads")), 0);
 }
+
+#[tokio::test]
+async fn a_run_whose_fleet_does_not_answer_writes_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let store = &open(root.path());
+    upload(store, "m", &files_of(1)).await;
+    let count = || walkdir::WalkDir::new(root.path()).into_iter().count();
+    let before = count();
+    store.gc_asking(&ruthless(), &mut |_, policy| policy.grace = None).await.unwrap();
+    assert_eq!(count(), before);
+}
