@@ -21,3 +21,4 @@ An upload of 0.4.0 or earlier has none. It still needs `--delete-files` to be fr
 
 **Wrong guess.** A receipt first named one source, and an upload that reused the copy overwrote it. A separate test then closed a public, tagged upload by closing somebody's own copy of its files.
 It now lists every source, and the copy follows only the last of them to change. The operator's word counts as a source that never does. The test is `test_a_copy_of_two_sources_is_closed_only_with_both`.
+The next test found that uploads which overlapped dropped each other's sources, in 12 trials of 15. The receipt is now changed only in a publisher's turn (`test_uploads_that_overlap_all_count_as_sources`). Where a mount has no locks, one can still be dropped.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Store, StoreError, layout::receipt_path, retry::retrying};
+use crate::{Store, StoreError, backend::Backend, layout::receipt_path, retry::retrying};
 
 /// Each takes 134 bytes.
 const MAX_SOURCES: usize = 16;
@@ -48,6 +48,20 @@ impl Receipt {
 }
 
 impl Store {
+    /// Another upload of the same files may be adding its own.
+    pub(crate) async fn add_source(
+        &self,
+        version: Digest,
+        folder: &str,
+        source: Source,
+    ) -> Result<(), StoreError> {
+        let (_turn, old) = match &*self.backend {
+            Backend::Directory(directory) => (directory.lock().await, self.receipt(version, folder).await),
+            Backend::Remote(_) => (None, None),
+        };
+        self.keep_receipt(version, folder, &old.unwrap_or_default().with(source)).await
+    }
+
     pub(crate) async fn keep_receipt(
         &self,
         version: Digest,

@@ -1,7 +1,9 @@
 """Nothing that `publish` writes is more open than its source, and a repeated upload is stored once."""
 
+import json
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.parse import unquote
@@ -216,6 +218,15 @@ def test_a_copy_of_two_sources_is_closed_only_with_both(store: Path, flags: list
         source.chmod(0o700)
         publish(store, source, "--upload")
         assert ("secret-name/w" in seen_by(FIRST, store), bool(seen_by(FIRST, store))) == (is_open, is_open)
+
+
+def test_uploads_that_overlap_all_count_as_sources(store: Path) -> None:
+    sources = [save(store.parent / f"run{it}") for it in range(8)]
+    publish(store, sources[0], "--upload")
+    with ThreadPoolExecutor(len(sources)) as pool:
+        list(pool.map(lambda it: publish(store, it, "--upload"), sources))
+    [receipt] = store.rglob("*.upload-*")
+    assert len(json.loads(receipt.read_text())) == len(sources)
 
 
 def test_uploading_again_closes_a_copy_that_an_earlier_release_made(store: Path) -> None:

@@ -16,7 +16,7 @@ use crate::{
     backend::{Backend, listed::ListedFile, modes::Access},
     layout::{manifest_path, record_path},
     pack::FLOATS,
-    receipt::Receipt,
+    receipt::Source,
     retry::retrying,
     sweep::Lookout,
     turn::Turn,
@@ -29,7 +29,7 @@ pub struct Beside<'a> {
     pub listed: &'a [ListedFile],
     pub attributes: &'a Attributes,
     /// If we have copied them there.
-    pub receipt: Option<Receipt>,
+    pub copied_from: Option<Source>,
 }
 
 impl Store {
@@ -41,7 +41,7 @@ impl Store {
         manifest: &Manifest,
         location: Location,
         fallbacks: Vec<Location>,
-        Beside { source, listed, attributes, receipt }: Beside<'_>,
+        Beside { source, listed, attributes, copied_from }: Beside<'_>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
         let confirmation = self.date_publishing(&model).await?;
@@ -63,8 +63,8 @@ impl Store {
             Box::pin(self.write_manifest(&model, manifest, &own.location, source)).await?;
             self.keep_stamps(model.digest, listed).await?;
             self.keep_attributes(model.digest, attributes).await?;
-            if let Some(receipt) = &receipt {
-                self.keep_receipt(model.digest, &own.location.folder, receipt).await?;
+            if let Some(source) = copied_from {
+                self.add_source(model.digest, &own.location.folder, source).await?;
             }
             self.write_notes(&model, &own).await?;
             self.confirm(&model, &confirmation).await

@@ -25,7 +25,6 @@ use crate::{
     blocking, is_source,
     layout::OWN_FOLDER,
     origins::Naming,
-    receipt::Receipt,
     retry::{Job, retrying},
     sweep::Lookout,
 };
@@ -59,13 +58,12 @@ impl Store {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
         let (job, chunk_bytes) = (Job::of(upload.manifest.total_bytes()), upload.manifest.chunk_bytes());
-        let mut index = async |path: &str, receipt: Receipt| {
-            let original = Some((upload, receipt.with(upload.source)));
-            job.run(self.index(path, name, selection, chunk_bytes, &mut progress, original)).await
+        let mut index = async |path: &str| {
+            job.run(self.index(path, name, selection, chunk_bytes, &mut progress, Some(upload))).await
         };
         let model = 'published: {
-            for (twin, receipt) in job.run(self.twins_of(upload, name)).await {
-                match index(&twin, receipt).await {
+            for twin in job.run(self.twins_of(upload, name)).await {
+                match index(&twin).await {
                     Ok(model) => {
                         self.discard(&upload.path).await;
                         break 'published model;
@@ -73,7 +71,7 @@ impl Store {
                     Err(error) => tracing::warn!("keeping a new copy, since {twin} will not do: {error}"),
                 }
             }
-            index(&upload.path, Receipt::default()).await?
+            index(&upload.path).await?
         };
         let Some((naming, exact)) = &upload.origin else { return Ok(model) };
         job.run(self.note_origins(naming, exact, &model)).await.map_err(|it| it.after_publishing(&model))
@@ -101,9 +99,8 @@ impl Store {
         selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
-        original: Option<(&Upload, Receipt)>,
+        original: Option<&Upload>,
     ) -> Result<ModelRef, StoreError> {
-        let (original, receipt) = original.unzip();
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         if chainload_model::DifferenceName::parse(name).is_some() {
             return Err(StoreError::Invalid("names of that form are ours; choose another".into()));
@@ -192,7 +189,12 @@ impl Store {
             }
             (None, Backend::Remote(_)) => Default::default(),
         };
-        let beside = Beside { source: Access::PUBLIC, listed: &listed, attributes: &attributes, receipt };
+        let beside = Beside {
+            source: Access::PUBLIC,
+            listed: &listed,
+            attributes: &attributes,
+            copied_from: original.map(|it| it.source),
+        };
         job.run(self.enter(&lookout, name, &manifest, location, by_links.collect(), beside)).await
     }
 
@@ -225,7 +227,7 @@ impl Store {
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
         let lookout = job.run(Lookout::post(self)).await?;
-        let beside = Beside { source, listed: &[], attributes: &Default::default(), receipt: None };
+        let beside = Beside { source, listed: &[], attributes: &Default::default(), copied_from: None };
         let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
         job.run(self.note_origins(&naming, &listing.folder, &model))
             .await

@@ -7,16 +7,14 @@ use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use super::upload::Upload;
 use crate::{
     Location, Store, StoreError,
-    backend::{Backend, modes::have_same_readers},
-    blocking,
-    receipt::Receipt,
-    retrying,
+    backend::{Backend, directory::Directory, modes::have_same_readers},
+    blocking, retrying,
 };
 
 impl Store {
     /// The folders of this version's other uploads that have the same readers. Their bytes are yet to be checked. To miss
     /// one costs only room.
-    pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<(String, Receipt)> {
+    pub(super) async fn twins_of(&self, upload: &Upload, name: &str) -> Vec<String> {
         let own = Location { folder: upload.path.clone(), ..Location::default() };
         let (bare, mut twins) = (&upload.manifest, Vec::new());
         let hashes = (0..bare.chunk_count()).map(|id| bare.chunk(id).hash).collect();
@@ -27,7 +25,7 @@ impl Store {
         let Ok(record) = retrying(|| self.record(&model)).await else { return twins };
         let uploads = record.places().filter(|it| it.may_be_upload() && it.targets.is_empty() && **it != own);
         for place in uploads {
-            let (mut receipt, folder) = (self.receipt(model.digest, &place.folder).await, &place.folder);
+            let folder = &place.folder;
             if let Backend::Directory(directory) = &*self.backend {
                 let root = directory.root();
                 // A link leads to files that are somebody's to delete.
@@ -39,10 +37,7 @@ impl Store {
                 if manifest.files().iter().any(has_link) {
                     continue;
                 }
-                if let Some(receipt) = &mut receipt
-                    && let Err(error) =
-                        self.close_like_source(root, model.digest, folder, receipt, upload).await
-                {
+                if let Err(error) = self.close_like_source(directory, model.digest, folder, upload).await {
                     tracing::warn!("{folder} cannot be made as private as its source: {error}");
                 }
                 let mut pairs =
@@ -52,7 +47,7 @@ impl Store {
                     continue;
                 }
             }
-            twins.extend(receipt.map(|it| (folder.clone(), it)));
+            twins.extend(self.receipt(model.digest, folder).await.map(|_| folder.clone()));
         }
         twins
     }
@@ -61,20 +56,20 @@ impl Store {
     /// public source elsewhere, keeps its readers.
     async fn close_like_source(
         &self,
-        root: &Path,
+        directory: &Directory,
         version: Digest,
         folder: &str,
-        receipt: &mut Receipt,
         upload: &Upload,
     ) -> Result<(), StoreError> {
+        let _turn = directory.lock().await;
+        let mut receipt = self.receipt(version, folder).await.unwrap_or_default();
         if !receipt.drop_if_changed(upload.source) {
             return Ok(());
         }
         if receipt.has_source() {
-            return self.keep_receipt(version, folder, receipt).await;
+            return self.keep_receipt(version, folder, &receipt).await;
         }
-        *receipt = Receipt::default().with(upload.source);
-        let (top, private) = (root.join(folder), upload.private.clone());
+        let (top, private) = (directory.root().join(folder), upload.private.clone());
         let close =
             move || private.iter().try_fold(false, |any, it| Ok(it.1.impose(&top.join(&it.0))? || any));
         if blocking(close).await.map_err(|it| StoreError::from_io(folder, it))? {
@@ -83,6 +78,6 @@ impl Store {
                  again with --uploads-guarded"
             );
         }
-        self.keep_receipt(version, folder, receipt).await
+        self.keep_receipt(version, folder, &receipt.with(upload.source)).await
     }
 }
