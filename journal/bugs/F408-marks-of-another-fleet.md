@@ -13,6 +13,7 @@ It keeps the marks of the last fleet. If it goes back there, only what it has lo
 
 That bred a bug, which a separate test found: a lone agent drew a new id at each start, so its second start pushed out the real fleet's marks. Running alone now counts as one fleet.
 A pin from a release that ran alone has no marks at all, and is kept in the same way.
+Another test found that a member of 0.4.0 lost its marks if it was upgraded alone. They are now kept for the next fleet that it joins.
 
 **Tests.** `a_node_that_has_started_twice_with_no_registry_obeys_the_eviction_that_it_missed`, `a_node_that_joins_another_fleet_keeps_its_own_and_takes_that_ones_pins_whichever_numbers_are_higher`, and `a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_it_missed`.
 

@@ -189,7 +189,7 @@ impl Marks {
             if let Some(found) =
                 note.as_ref().filter(|_| note != state.written).and_then(|it| memory::decode::<Obeyed>(it))
             {
-                state.obeyed = found.with_loads_of(&state.obeyed);
+                state.obeyed = found.with_acts_of(&state.obeyed);
                 state.drawn = state.obeyed.last_ticket().map_or(state.drawn, |it| it.max(state.drawn + 1));
                 self.tickets.notify_one();
                 self.changes.send_replace(());

@@ -204,7 +204,8 @@ impl Orders {
         }));
         let duties = match trouble {
             None => self.marks.change(|it| {
-                it.begin_at(self.registry.remembered_number().map(|(fleet, number)| (id_of(fleet), number)));
+                let heard = self.registry.remembered_number().map(|(fleet, number)| (id_of(fleet), number));
+                it.begin_at(heard, !self.registry.is_shared());
                 it.review(fleet, &wanted, &self.me, &held, is_all)
             }),
             Some(_) => {

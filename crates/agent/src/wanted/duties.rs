@@ -18,6 +18,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Order, Verb, Wanted};
 
+const ANY_FLEET: u64 = u64::MAX;
+
 pub struct Node {
     pub member: Member,
     /// Tells it from a namesake, and stays the same if it loses its state.
@@ -199,9 +201,11 @@ impl Obeyed {
         held: &BTreeMap<Digest, Held>,
     ) {
         let mut left = std::mem::take(self);
-        let earlier = left.former.take().filter(|it| it.reviewed.is_some_and(|it| it.0 == fleet));
+        let earlier =
+            left.former.take().filter(|it| it.reviewed.is_some_and(|it| [fleet, ANY_FLEET].contains(&it.0)));
         let is_new = earlier.is_none();
         *self = earlier.map_or_else(Self::default, |it| *it);
+        self.reviewed.take_if(|it| it.0 == ANY_FLEET);
         for (&digest, held) in held {
             let (done, there) = (self.versions.entry(digest).or_default(), left.versions.get_mut(&digest));
             if is_new || there.as_ref().is_some_and(|it| it.is_kept) {
@@ -216,8 +220,9 @@ impl Obeyed {
     }
 
     /// 0.4.0 did not note how far it had reviewed, so the record that it had heard stands for that.
-    pub fn begin_at(&mut self, heard: Option<(u64, u64)>) {
-        self.reviewed = self.reviewed.or(heard);
+    /// An agent that `is_alone` has not heard it, and keeps those marks for whichever fleet it joins.
+    pub fn begin_at(&mut self, heard: Option<(u64, u64)>, is_alone: bool) {
+        self.reviewed = self.reviewed.or(heard).or((is_alone && self.latest() > 0).then_some((ANY_FLEET, 0)));
     }
 
     /// Whether a duty has ceased to be one since it was found.
@@ -328,11 +333,12 @@ impl Obeyed {
         self.versions.values().map(|it| it.pin.max(it.copy)).max().unwrap_or(0)
     }
 
-    /// For a state that has come back while the agent ran. Only loads can have been noted without it.
-    pub fn with_loads_of(mut self, meanwhile: &Self) -> Self {
-        for (digest, it) in &meanwhile.versions {
+    /// For a state that has come back while the agent ran. It takes the local acts from meanwhile, and replays the orders.
+    pub fn with_acts_of(mut self, meanwhile: &Self) -> Self {
+        for (digest, it) in meanwhile.versions.iter().filter(|it| it.1.is_kept || it.1.unsettled.is_some()) {
             let done = self.versions.entry(*digest).or_default();
             (done.copy, done.unsettled) = (done.copy.max(it.copy), done.unsettled.max(it.unsettled));
+            (done.command, done.is_kept) = (it.command.clone().or(done.command.take()), true);
         }
         self
     }

@@ -293,6 +293,51 @@ fn a_pin_from_a_release_that_kept_no_marks_alone_outlasts_the_fleets_earlier_ord
     assert_eq!((node.cached, node.pinned), ([0].into(), [0].into()));
 }
 
+/// A node has two copies, and has pinned the first. It misses that one's `unpin` and the other's eviction, and starts with no state.
+fn without_its_state() -> (Record, Machine, Obeyed) {
+    let mut record = Record::default();
+    let mut node = Machine::with([0, 1], &mut record);
+    record.order(Verb::Pin, 0, 0);
+    node.catch_up(&mut record, None);
+    record.order(Verb::Unpin, 0, 0);
+    record.order(Verb::Evict, 1, 0);
+    let mut blank = Machine::new("me");
+    blank.cached.insert(0);
+    (record, blank, node.obeyed)
+}
+
+#[test]
+fn a_state_that_comes_late_takes_the_pin_that_was_given_out_of_touch() {
+    let (mut record, mut node, state) = without_its_state();
+    node.act(Some(Verb::Pin), 0);
+    node.obeyed = state.with_acts_of(&node.obeyed);
+    node.catch_up(&mut record, None);
+    assert_eq!(node.pinned, [0].into());
+}
+
+#[test]
+fn a_state_that_comes_late_obeys_an_eviction_again_for_the_copy_that_comes_with_it() {
+    let (mut record, mut node, state) = without_its_state();
+    node.catch_up(&mut record, None);
+    node.obeyed = state.with_acts_of(&node.obeyed);
+    node.cached.insert(1);
+    node.catch_up(&mut record, None);
+    assert_eq!(node.cached, [0].into());
+}
+
+#[test]
+fn a_state_that_comes_late_takes_the_pin_that_was_given_alone() {
+    let (mut record, mut node, state) = without_its_state();
+    let mut alone = Record::default();
+    node.join(1, &mut alone);
+    node.act(Some(Verb::Pin), 0);
+    node.catch_up(&mut alone, None);
+    node.obeyed = state.with_acts_of(&node.obeyed);
+    node.catch_up(&mut alone, None);
+    node.join(0, &mut record);
+    chainload_abilities::known_bug("F416", "it is lost", || assert!(node.pinned.contains(&0), "it is lost"));
+}
+
 #[test]
 fn a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_it_missed() {
     let ([pinned, loaded, idle, evicted], mut record) =
@@ -370,7 +415,7 @@ fn a_node_that_was_last_run_by_0_4_0_obeys_what_the_record_has_since_forgotten()
     let mut node = Machine::new("me");
     (node.cached, node.pinned) = ([evicted, by_fleet, by_hand].into(), [by_fleet, by_hand].into());
     node.obeyed = serde_json::from_value(json!({"versions": versions, "floor": 0})).unwrap();
-    node.obeyed.begin_at(Some((0, record.number)));
+    node.obeyed.begin_at(Some((0, record.number)), false);
     record.date = 100;
     record.order(Verb::Evict, evicted, 0);
     record.order(Verb::Unpin, by_fleet, 0);
@@ -379,6 +424,21 @@ fn a_node_that_was_last_run_by_0_4_0_obeys_what_the_record_has_since_forgotten()
     node.restart();
     node.catch_up(&mut record, None);
     assert_eq!((node.cached.contains(&evicted), node.pinned), (false, [by_hand].into()));
+}
+
+#[test]
+fn a_member_of_0_4_0_that_is_upgraded_alone_keeps_its_marks_for_its_fleet() {
+    let (mut record, mut node) = (Record { date: 50, ..Record::default() }, Machine::new("me"));
+    record.order(Verb::Pin, 0, 0);
+    record.order(Verb::Evict, 1, 0);
+    let unpinned = json!({"pin": {"number": 50, "date": 51}, "copy": {"number": 0, "date": 0}});
+    let versions = BTreeMap::from([(model(0).digest, unpinned)]);
+    (node.cached, node.obeyed) =
+        ([0, 1].into(), serde_json::from_value(json!({"versions": versions})).unwrap());
+    node.obeyed.begin_at(None, true);
+    node.join(1, &mut Record::default());
+    node.join(0, &mut record);
+    assert_eq!((node.cached, node.pinned), ([0].into(), [].into()));
 }
 
 #[test]

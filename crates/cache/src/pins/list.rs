@@ -136,6 +136,22 @@ impl List {
         true
     }
 
+    /// From a copy that has lain in the state folder, and lost. An earlier copy of this list has none. Returns whether it had any.
+    pub fn take_later_commands(&mut self, other: &Self) -> bool {
+        let is_later =
+            |(digest, (at, name)): &(&Digest, &(Time, Option<String>))| match self.commands.get(digest) {
+                Some(own) => own.0 < *at && (name.is_some() || self.began == other.began),
+                None => name.is_some() && *at >= self.unpins_from,
+            };
+        let later = Vec::from_iter(other.commands.iter().filter(is_later));
+        for (digest, command) in &later {
+            self.commands.insert(**digest, (*command).clone());
+            self.declared.extend(other.declared.get_key_value(digest));
+            self.clock = self.clock.max(command.0);
+        }
+        !later.is_empty()
+    }
+
     pub fn was_begun_before(&self, other: &Self) -> bool {
         !self.is_blank() && self.began < other.began
     }
@@ -361,4 +377,18 @@ fn an_unpin_that_has_lain_beneath_the_mount_ends_no_later_pin() {
     true_one.command(later, Some("m".into()), 20);
     list.give_way_to(true_one);
     assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [later]);
+}
+
+#[test]
+fn copies_that_have_parted_lose_none_of_each_others_later_commands() {
+    let [ended, on_disk, beneath] = [1, 2, 3].map(|it| Digest([it; 32]));
+    let mut stale = List::default();
+    stale.command(ended, Some("m".into()), 1);
+    let (backup, mut disks) = (stale.clone(), stale.clone());
+    disks.command(ended, None, 2);
+    disks.command(on_disk, Some("m".into()), 3);
+    stale.command(beneath, Some("m".into()), 4);
+    assert!(stale.take_later_commands(&disks));
+    assert_eq!(Vec::from_iter(stale.pins().map(|it| it.0)), [on_disk, beneath]);
+    assert!(!stale.take_later_commands(&backup) && !stale.take_later_commands(&disks));
 }

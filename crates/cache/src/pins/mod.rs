@@ -96,6 +96,18 @@ impl View {
         self.list.give_way_to(true_one);
     }
 
+    /// The state folder's copy may have parted from ours, if one has lain beneath the other's mount.
+    fn take_up(&mut self, found: List) {
+        let own = self.list.clone();
+        self.take_if_newer(found.clone());
+        for other in [own, found].iter().filter(|it| !it.is_blank()) {
+            let pins = Vec::from_iter(self.list.pins().map(|it| it.0));
+            if self.list.take_later_commands(other) {
+                self.former_pins.extend(pins);
+            }
+        }
+    }
+
     fn take_if_newer(&mut self, found: List) {
         let mut own = std::mem::take(&mut self.list);
         // What was imported alone is no list yet.
@@ -286,7 +298,7 @@ impl Pins {
             // The state folder has been mounted late.
             match found.was_begun_before(&view.list) {
                 true => view.give_way_to(found),
-                false => view.take_if_newer(found),
+                false => view.take_up(found),
             }
             if written.is_empty() {
                 (*written, is_unchanged) = (bytes.into(), true);
