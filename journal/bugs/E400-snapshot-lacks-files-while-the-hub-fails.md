@@ -7,7 +7,8 @@ Status: open
 
 **Cause.** With no listing from the hub, the hook took our copy for the whole commit.
 
-**Fixed** where our copy has none of the files that were asked for. The client then answers, at our commit, and raises.
+**Fixed** where our copy has none of the files that were asked for. The client then answers, at our commit, and raises unless the user has those files.
+At first that returned the user's folder, with no weights, as a separate test found. It now returns ours.
 
 **Still open** where it has some, or the caller asked to stay offline. The hook then does as the client does with a partial snapshot that it has no listing of.
 

@@ -274,6 +274,17 @@ def test_a_file_that_our_copy_lacks_is_missed_aloud_while_the_hub_fails(
         assert "RepositoryNotFoundError" in errors, "it succeeded"
 
 
+def test_a_snapshot_has_our_files_though_the_hub_fails_and_only_the_users_are_asked_for(
+    hub: Hub, machine: Machine
+) -> None:
+    hub.push("org/llama", checkpoint())
+    folder = "snapshot_download('org/llama', allow_patterns='original/*')"
+    code = by_name(f"import os; print('model.safetensors' in os.listdir({folder}))")
+    assert machine.run(URL, "--", *code, CHAINLOAD_EXCLUDE="original") == "True"
+    hub.branches.clear()
+    assert machine.run(URL, "--", *code, CHAINLOAD_EXCLUDE="original") == "True"
+
+
 def test_the_users_branch_never_names_a_commit_that_only_we_have(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", older := checkpoint())
     subprocess.run(by_name("snapshot_download('org/llama')"), check=True)

@@ -131,17 +131,16 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     patterns = call.among("allow_patterns", "ignore_patterns")
     wanted = list(client("utils").filter_repo_objects(names, **patterns))
     is_offline = call.given.get("local_files_only") or client("constants").HF_HUB_OFFLINE
-    if answer is None and not wanted and not is_offline:
-        # Only the hub could say that the commit has no such files either.
-        return lambda: call.pass_on(copy)
+    # Only the hub could say that the commit has no such files either.
+    is_in_doubt = answer is None and not wanted and not is_offline
     lacking = [glob.escape(it) for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
 
     def add_the_rest() -> str:
-        call.pass_on(copy, allow_patterns=lacking)
+        call.pass_on(copy, **(patterns if is_in_doubt else {"allow_patterns": lacking}))
         return copy.folder()
 
-    return add_the_rest if lacking else lambda: folder
+    return add_the_rest if lacking or is_in_doubt else lambda: folder
 
 
 def try_to_load_from_cache(call: Call) -> Callable[[], Any]:
