@@ -177,6 +177,12 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Mending 0.4.0
 
+- [testing-the-fixes-at-the-limits](testing-the-fixes-at-the-limits.md): What separate tests found in those changes, and in their mends.
+- [slots](slots.md): Keeping both limits on storage true.
+- [a-refusal-ends-one-part](a-refusal-ends-one-part.md): Why refusals are kept by part, and not by file.
+- [pricing-hedges](pricing-hedges.md): Hung and slow racks no longer use up the budget for second reads.
+- [passing](passing.md): Who may pass a load that waits for a lease.
+- [receipts](receipts.md): An upload is proven by a receipt.
 - [full-size-again](full-size-again.md): 400 machines and 2,000 agents after the work on speed, and what stands in the way.
 - [middle-alone](middle-alone.md): A relay between cheap neighbours, its roofline, and why 10 GB/s was missed.
 - [the-way-round](the-way-round.md): Chunks that stayed in their racks, twenty models, and the miss behind thin uplinks.
