@@ -7,7 +7,8 @@ Status: open
 
 **Cause.** Once a gate has taken a call, the kernel waits for the answer even after SIGKILL, until the last holder of the FUSE device lets go. The command holds that device itself, so that a dead gate makes it wait and not take files for absent. All who could make it let go have died with it.
 
-**Fixed where `run` is the first process.** No reader can outlive it there, so the command does not inherit the device. `run` and its keeper hold it, and both can always die.
+**Fixed where `run` is the first process.** No reader can outlive it there, so the command does not inherit the device. `run` and its keeper hold it. But the keeper asks the gate something now and then, and hangs in the same way if the kill falls within that call. That was seen once, on a crowded machine, and the test lets it pass.
+Its asking thread could drop the process's descriptors first. That is not built.
 
 **Still open** where a shell or an init is first, and for a Python reader. A kill of the whole container and a kill of only our own processes then leave the same thing behind: a reader with a call that the gate had taken, and nothing of ours that runs.
 The first needs that call to fail, and the second needs it to wait. The kernel ends it only when a device is closed, which SIGKILL does not do for a process that waits there.
