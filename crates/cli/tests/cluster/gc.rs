@@ -375,7 +375,7 @@ fn script_with_an_old_registry(text: &str) -> Result<()> {
                    --gate=off >$1.log 2>&1 & other=$!; await cl ls --socket=$1.socket; }
         age() { touch -d '8 days ago' registry/uses/since; }
         fate() { cl gc m --keep=0 --dry-run --json | grep "\"fate\":\"$1\""; }
-        trap '[ -z "$other" ] || kill -9 $other; [ -z "$agent" ] || down; chattr -Rf -i . || true' EXIT
+        trap '[ -z "$other" ] || kill -9 $other || true; [ -z "$agent" ] || down; chattr -Rf -i . || true' EXIT
         export CHAINLOAD_REGISTRY_DIR=registry; retire; up; await sessions 1; await fate wait; age; fate free
     "#;
     script(&format!("{start}{text}"))

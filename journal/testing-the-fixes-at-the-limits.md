@@ -1,0 +1,35 @@
+# Testing the fixes at the limits
+
+Each separate test was made by a model that had not written the code, with real processes, on a crowded machine. Each find has a control.
+The last two columns count bugs that 0.4.0 did not have.
+
+| tried | build | finds | losses or wrong answers | bred by an earlier fix | bred by the fixes under test |
+| --- | --- | --: | --: | --: | --: |
+| The core, with 355 random trials checked | 7af149e5 | 13 | 0 | 3 | |
+| Clients, and one node | 7af149e5 | 8 | 3 | 1 | |
+| The operator's tools, with 19,000 steps checked against a model | 7af149e5 | 7 | 6 | 4 | |
+| The fixes of the store and the record | d37e110a | 9 | 7 | 3 | 4 |
+| The fixes of one node and its readers | 1619cfc4 | 10 | 2 | 0 | 6 |
+| The mends of those finds | 1619cfc4 | 9 | 6 | 3 | 4 |
+| The fixes of the core | 7cf27581 | 3 | 0 | 1 | 1 |
+
+No test saw a wrong byte from an agent. Of the 31 finds in the changes, 15 were bred by them.
+Nine of the losses and wrong answers needed a state disk that is mounted late, on a node with no lasting spare. Each mend there has brought another find, so that is the mechanism to simplify next.
+
+**Undone:** [E210](bugs/E210-second-save-is-not-seen.md)'s fix, which destroyed a user's backup, and [D44](bugs/D44-spread-copy-is-never-gathered.md)'s, which evicted a staged copy while storage was down.
+
+**No separate test has seen** the last mends: F414, F415, the last of F408 and E400, D406, D407, and the later changes of receipts. Their finders' scripts pass.
+The new tests of A400, A401, A402 and of `pin`'s time limit were not seen to fail first.
+
+## Earlier breaches of the outside check
+
+Twenty stretches for the record, tags, `gc` and power cuts ran on ae92168f.
+
+| promise | stretch | what it was |
+| --- | --- | --- |
+| 209 | `declared-tight` | [F409](bugs/F409-coded-copies-hide-a-pin-in-the-way.md). |
+| 193, 66 | `orders-rotating` | A node loaded a version and was stopped, both while etcd was paused. Keeping wins. |
+| 7 | `known` | [P7b](bugs/P7b-no-councillor-in-reach.md). |
+| 32, 137, 147, 229 | `absences`, `backs` | As intended: an unknown outcome is 74, a spare has the pins, and a second `tag --back` moves nothing. |
+| 41 | `keeps`, on 7af149e5 | [D6d](bugs/D6d-risen-files-do-not-return.md). |
+| 29, 73, 104 | `snug-churn`, `snug`, `vanishings` | Seen once before, and not again in six runs. Not traced. |
