@@ -42,6 +42,8 @@ pub struct Connection {
     kubeconfig: Option<Kubeconfig>,
     pool: Mutex<Option<Pool>>,
     pub patience: Patience,
+    /// When the server last said that it was busy.
+    throttled: Mutex<Option<Instant>>,
     /// When the server last did what was asked, or said that it was busy.
     pub answered: watch::Sender<Option<Instant>>,
 }
@@ -56,13 +58,20 @@ pub fn connect(kubeconfig: Option<PathBuf>) -> Result<(Client, Arc<Connection>, 
     let (pool, Config { cluster_url: server, default_namespace, .. }) = (Some(pool(&config)?).into(), config);
     let address = format!("{server} {default_namespace}");
     let patience = Patience::new(LEAST_PATIENCE, LEAST_PATIENCE * 2, MOST_PATIENCE);
-    let connection = Arc::new(Connection { kubeconfig, pool, patience, answered: Default::default() });
+    let (throttled, answered) = Default::default();
+    let connection = Arc::new(Connection { kubeconfig, pool, patience, throttled, answered });
     let sender = connection.clone();
     let service = tower::service_fn(move |request| sender.clone().send(request));
     Ok((Client::new(service, default_namespace), connection, address))
 }
 
 impl Connection {
+    /// How much longer than usual others' requests may be taking. A 429 falls by chance, so our own luck since one shows little.
+    pub fn delay(&self) -> Duration {
+        let is_throttling = self.throttled.lock().is_some_and(|at| at.elapsed() < MOST_PATIENCE * 2);
+        if is_throttling { MOST_PATIENCE - LEAST_PATIENCE } else { self.patience.extra() }
+    }
+
     /// Only 429 and 401 say that nothing was done. Any other write that is repeated may conflict with itself, and so
     /// seem not to have happened. The caller limits the time in all.
     async fn send(self: Arc<Self>, request: Request<Body>) -> Result<Response<Incoming>, BoxError> {
@@ -84,6 +93,7 @@ impl Connection {
             // A connection is used again only once its answer has been read.
             _ = timeout(CONNECT_TIMEOUT, Limited::new(answer.into_body(), 1 << 16).collect()).await;
             self.patience.handle_wait(MOST_PATIENCE);
+            *self.throttled.lock() = Some(Instant::now());
             rest = (rest * 2).min(MOST_REST).max(Duration::from_secs(seconds.unwrap_or(1).max(1).into()));
             sleep(rest.mul_f64(1.0 + fastrand::f64() / 2.0)).await;
         }

@@ -12,11 +12,13 @@ use super::{Kubernetes, ask, entry, sweep::Pulse};
 use crate::{Peer, publisher::Reporter};
 
 /// How late a heartbeat may be.
-pub const SLACK: Duration = Duration::from_secs(10);
+const SLACK: Duration = Duration::from_secs(10);
 /// Up to 210 agents send so many a second between them. More send fewer each than a kubelet does.
 const PER_SECOND: u64 = 14;
 const SHORTEST: Duration = Duration::from_secs(3);
 const LONGEST: Duration = Duration::from_secs(15);
+/// What a first heartbeat promises. A member is given as long for that one to get through.
+pub const FIRST_LIFE: Duration = LONGEST.saturating_add(SLACK);
 
 pub async fn run(api: &Kubernetes, me: &Peer, reporter: &Reporter, pulse: &watch::Sender<Pulse>) {
     // Until we know the fleet's size, it may be large.

@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     EVERYONE, Kubernetes, Result, ask,
     entry::{self, Entry},
-    heartbeat::SLACK,
+    heartbeat::FIRST_LIFE,
     stored_in, unavailable,
 };
 use crate::driver::LATELY;
@@ -144,8 +144,8 @@ async fn sweep(api: &Kubernetes, seen: &mut Seen) -> Result<u64> {
     seen.handle_sweep(names.map(|name| (name.clone(), beat_of(&name))), Instant::now());
     let is_older = |name: &str, life| seen.beats[name].1 > life;
     // What keeps us waiting delays heartbeats too.
-    let delay = api.connection.patience.extra();
-    let life = |name: &str| beats.get(name).and_then(|it| entry::life_of(it)).unwrap_or(SLACK) + delay;
+    let delay = api.connection.delay();
+    let life = |name: &str| beats.get(name).and_then(|it| entry::life_of(it)).unwrap_or(FIRST_LIFE) + delay;
     delete(&api.maps, maps.iter().filter(|it| is_older(&it.name_any(), life(&it.name_any())))).await?;
     delete(&api.leases, leases.iter().filter(|it| is_older(&it.name_any(), LATELY))).await?;
     Ok(maps.len() as u64)
