@@ -99,5 +99,14 @@ These are of 5b56cb7c, on 32 cores that ran nothing else and were at most half b
 | Kubernetes, 5 s late | one | 1,002 | 1,380 | 31.7 | 32.9 |
 | etcd, 5 s late | racks of 16 | | | 19.6 | 20.6 |
 
-In the first run three living agents were swept out, and registered again. Their heartbeats had probably been throttled, but that was not traced.
-A server that is both small and late was not tried, nor was a directory.
+Later runs, on builds of the same day, all read 1.00 copies too:
+
+| Kubernetes | domains | medians, s | slowest, s |
+| --- | --- | --- | --- |
+| two cores | one | 8.3, 9.2, 8.3 | 45, 46, 27 |
+| two cores, and 5 s late | one | 42 | 43 |
+| one core | racks of 16 | 13 | 25 |
+| two cores, with [S403](bugs/S403-throttled-agents-are-swept.md) mended | one | 33, 25, 5.8, 26, 6.9 | 34, 26, 33, 26, 23 |
+
+In three of the last five runs the whole fleet was late together. That was not traced. It is hardly the mend's doing, which changes nothing before a member has been silent for 10 s.
+A directory was not tried.

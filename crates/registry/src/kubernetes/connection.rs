@@ -158,3 +158,14 @@ fn pool(config: &Config) -> Result<Pool, BoxError> {
         .layer(config.extra_headers_layer()?);
     Ok(layers.map_err(BoxError::from).service(client).boxed_clone())
 }
+
+#[test]
+fn quick_answers_after_a_429_do_not_end_the_allowance_for_others() {
+    let patience = Patience::new(LEAST_PATIENCE, MOST_PATIENCE, MOST_PATIENCE);
+    let (kubeconfig, pool, throttled, answered) = Default::default();
+    let connection = Connection { kubeconfig, pool, patience, throttled, answered };
+    (0..10).for_each(|_| connection.patience.handle_wait(Duration::ZERO));
+    assert_eq!(connection.delay(), Duration::ZERO);
+    *connection.throttled.lock() = Some(Instant::now());
+    assert_eq!(connection.delay().as_secs(), 16);
+}
