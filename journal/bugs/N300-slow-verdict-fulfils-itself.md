@@ -26,6 +26,8 @@ Seconds for the slowest, in six simulated racks of two with a floor of 25, as th
 
 The node often does not say that it waits, since it remembers its slow spell as its own link's limit. And speeds look back so far that a bare lapse was undone within a second.
 
+In 32 restarts of those 60 racks, the slowest took 60.5 s on average and 68.4 at worst, against 64.6 and 86.6. That last one was not traced.
+
 **Cost.** Up to a second in 28 for healthy nodes, if the mate really is at between a quarter and two thirds.
 
 **Test.** `a_node_that_was_slow_for_a_moment_in_a_rack_of_two_catches_up`, in `testing/sim/tests/sim/tails.rs`.

@@ -146,7 +146,6 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
-        meter.read_speed = self.member.read_speed().or(meter.read_speed);
         if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
             meter.note_lent(now);
         }

@@ -70,8 +70,6 @@ pub struct Meter {
     heard: BTreeMap<Addr, (Time, Digest)>,
     /// What the index's lines showed, and when.
     pub(crate) samples: (Vec<Sample>, Time),
-    /// Bytes a second that a read of storage last got, for any version.
-    pub(crate) read_speed: Option<f64>,
     /// By the last reading, which counts for a beat.
     pub(crate) choked_until: Time,
     /// The agent has paused, and stands aside as planner until then.
@@ -310,7 +308,6 @@ impl Meter {
             lending: (self.lending.0 > 0).then(|| (self.lending.0, now.saturating_sub(self.lending.1))),
             arrived: (self.arrived_bytes as f64 * gain) as u64,
             read_bytes: 0,
-            read_speed: self.read_speed,
             is_prefetch: false,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),

@@ -40,8 +40,6 @@ pub struct Traffic {
     pub arrived: u64,
     /// Those that have ever come from storage, with what we read for others. Whoever reads the meter adds them.
     pub read_bytes: u64,
-    /// What one read of storage last got, for any version.
-    pub read_speed: Option<f64>,
     /// No reader on this node waits for the version. That too is added.
     pub is_prefetch: bool,
     /// What has arrived in the last second or so, if something was on its way all that time.

@@ -41,11 +41,6 @@ impl Member {
         self.load.as_ref().map_or(0.0, |load| load.downloader.best_speed(now))
     }
 
-    pub fn read_speed(&self) -> Option<f64> {
-        let load = self.load.as_ref()?;
-        Some(f64::from(load.needs.manifest.chunk_bytes()) / load.head.pace(&load.needs)?.as_secs_f64())
-    }
-
     pub fn is_fetching_from_peers(&self) -> bool {
         self.load.iter().flat_map(|load| load.downloader.windows()).any(|window| !window.is_empty())
     }

@@ -416,8 +416,7 @@ impl Member {
             self.follower.ask(if has_lapsed { 0 } else { wanted }, load.head.readable(&load.needs));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));
-            self.follower.pace =
-                load.head.pace(&load.needs).or_else(|| load.head.likely_pace(&load.needs, &self.traffic));
+            self.follower.pace = load.head.pace(&load.needs);
             self.uploader.flush(load.is_running.then(|| load.needs.left()), load.needs.first.as_ref(), lines);
         }
         self.follower.set_state(self.state(lines));

@@ -15,9 +15,9 @@ pub use self::recall::Recall;
 use self::{channel::Channel, pump::GRANT};
 use super::{Lone, OwnBlame};
 use crate::{
-    Addr, Failure, Outcome, Part, Source, Time, Traffic, ms,
+    Addr, Failure, Outcome, Part, Source, Time, ms,
     talk::{Lines, MAX_ADDRS, Permit},
-    timing::{BEAT, IDLE_BEAT, PROOF, RETRY},
+    timing::{BEAT, PROOF, RETRY},
     transfer::{Needs, Window},
 };
 
@@ -229,12 +229,6 @@ impl Head {
     /// What a whole chunk has lately taken on our own link to storage.
     pub fn pace(&self, needs: &Needs) -> Option<Time> {
         self.channels[&Source::Storage].depth.usual(needs.manifest.chunk_bytes())
-    }
-
-    /// For a head that has had nothing to read, going by another version. That may lie in a quicker place, so this is never under a second.
-    pub fn likely_pace(&self, needs: &Needs, traffic: &Traffic) -> Option<Time> {
-        let speed = traffic.read_speed.filter(|_| self.own_reads().0.is_empty())?;
-        Some(Time::try_from_secs_f64(f64::from(needs.manifest.chunk_bytes()) / speed).ok()?.max(IDLE_BEAT))
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (Source, &Window)> {
