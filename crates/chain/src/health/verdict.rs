@@ -10,7 +10,7 @@ use super::{FALLEN, Health, SLOW};
 use crate::{
     Addr, Time, ms,
     talk::{Lines, LinkStats},
-    timing::BEAT,
+    timing::{BEAT, IDLE_BEAT},
 };
 
 /// Where CPU is short, a link must be so many times slower to earn a verdict. One at a twentieth is still slow.
@@ -97,7 +97,10 @@ impl OutlierDetector {
             if is_loading {
                 let rate = stats.speed.min(stats.receiving) as f64;
                 if rate >= detector.fastest {
-                    (detector.fastest, detector.patience) = (rate, ms(stats.patience_ms.into()));
+                    // A cap of its own, which others do not share, is no reason to be patient with it.
+                    let is_usual = stats.send_cap.is_some_and(|own| own as f64 >= cap);
+                    let most = if is_usual { Time::MAX } else { BEAT + IDLE_BEAT };
+                    (detector.fastest, detector.patience) = (rate, ms(stats.patience_ms.into()).min(most));
                 }
                 has_loaders = true;
                 detector.potential = detector.potential.max(stats.potential as f64);
@@ -296,6 +299,13 @@ mod tests {
     fn a_slow_loader_is_not_waited_for_by_its_own_long_patience() {
         let slow = LinkStats { patience_ms: 1250, ..loader(0) };
         assert_eq!(findings(&[loader(1000), slow], Health::Good)[1], (Health::Slow, ms(600)));
+    }
+
+    #[test]
+    fn a_cap_on_sending_earns_patience_only_if_all_have_it() {
+        let capped = LinkStats { send_cap: Some(1000), patience_ms: 60_000, ..loader(1000) };
+        let after = |send_cap| findings(&[capped, LinkStats { send_cap, ..loader(0) }], Health::Good)[1].1;
+        assert_eq!([Some(1000), Some(9000), None].map(after), [60_000, 1250, 1250].map(ms));
     }
 
     #[test]
