@@ -20,3 +20,5 @@ The real loads took 56 and 63 s, and 62 before.
 **Cost.** A report with a cap carries about 15 more bytes. Under a cap of less than ten chunks a second, a slow node is found later.
 
 **Test.** `racks_that_keep_to_the_same_cap_on_sending_read_one_copy`, in `testing/sim/tests/sim/budget.rs`, shows the yardstick. Only real agents showed the need for the time.
+
+**Review.** At first that time also applied if only the fastest loader had a low cap. One node at 200 kB/s then held up an uncapped rack for over 200 s. It now counts only if nobody has a higher cap (`a_cap_on_sending_earns_patience_only_if_all_have_it`).

@@ -27,3 +27,5 @@ No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12
 
 **Later.** After 40 s without a chunk, a load [asks its planner](../a-deadline-and-one-way-calls.md) for one that its domain has never read, and a node's pauses count towards its wait for the manifest.
 `lopsided` 8159124 and 20071187 failed in 14 of 24 orders each, and now in none of 60. Their tests are strict. What remains is loads that share a link too slow for a chunk a minute, and loads that storage refuses and that are slow to fail.
+
+Order 13 of `uneven` 3303 shows the first of those. Three loads share 6 kB/s, so each fetch takes half a minute, and storage fails half of the reads. One load lost its turns to those errors. That order is expected to fail.
