@@ -21,4 +21,4 @@ The real loads took 56 and 63 s, and 62 before.
 
 **Test.** `racks_that_keep_to_the_same_cap_on_sending_read_one_copy`, in `testing/sim/tests/sim/budget.rs`, shows the yardstick. Only real agents showed the need for the time.
 
-**Review.** At first that time also applied if only the fastest loader had a low cap. One node at 200 kB/s then held up an uncapped rack for over 200 s. It now counts only if nobody has a higher cap (`a_cap_on_sending_earns_patience_only_if_all_have_it`).
+**Review.** At first that time also applied if only the fastest loader had a low cap. That could put off every verdict in an uncapped rack for a minute. It now counts only if nobody has a higher cap (`a_cap_on_sending_earns_patience_only_if_all_have_it`).

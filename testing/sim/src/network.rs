@@ -21,7 +21,7 @@ pub struct Network {
     nodes: Vec<Duplex>,
     /// What each host does with a peer's chunk besides moving it, and whether that is slow enough to count.
     work: Vec<(Duplex, bool)>,
-    has_send_caps: bool,
+    capped_hosts: usize,
     storage_is_apart: bool,
     /// From one host to another.
     slow_paths: Vec<([HostId; 2], LinkId)>,
@@ -73,7 +73,7 @@ impl Network {
         let slow_paths = fleet.slow_paths.iter().flat_map(both_ways);
         let slow_paths = slow_paths.map(|(ends, share)| (ends, link(fleet.link * share))).collect();
         let work = (0..fleet.hosts()).map(|host| {
-            let (rate, cap) = (fleet.link_of(host), fleet.max_send_rate.map(|cap| cap as f64));
+            let (rate, cap) = (fleet.link_of(host), fleet.send_caps.get(host).map(|&cap| cap as f64));
             (Duplex { out: link(cap.map_or(rate, |cap| cap.min(rate))), inward: link(rate) }, false)
         });
         let work = work.collect();
@@ -82,7 +82,7 @@ impl Network {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
             nodes: (0..fleet.hosts()).map(|host| duplex(fleet.link_of(host))).collect(),
             work,
-            has_send_caps: fleet.max_send_rate.is_some(),
+            capped_hosts: fleet.send_caps.len(),
             slow_paths,
             uplinks: (0..fleet.racks.len()).map(|rack| duplex(fleet.uplink_of(rack))).collect(),
             site_links: (0..fleet.sites.count()).map(|_| duplex(fleet.sites.link)).collect(),
@@ -103,7 +103,7 @@ impl Network {
         if matches!(payload, Payload::Chunk(_)) {
             let ((sender, is_sender_slow), (taker, is_taker_slow)) = (self.work[from], self.work[to]);
             path.extend(
-                (is_sender_slow || self.has_send_caps)
+                (is_sender_slow || from < self.capped_hosts)
                     .then_some(sender.out)
                     .into_iter()
                     .chain(is_taker_slow.then_some(taker.inward)),

@@ -66,8 +66,8 @@ pub struct Fleet {
     /// The fleet's storage budget.
     pub readers: u32,
     pub max_storage_rate: Option<u64>,
-    /// Every agent's `--max-send-rate`.
-    pub max_send_rate: Option<u64>,
+    /// By host: its `--max-send-rate`. Those not listed have none.
+    pub send_caps: Vec<u64>,
     pub stealing: bool,
     /// An agent starts only with its first load.
     pub cold_agents: bool,
@@ -292,7 +292,7 @@ impl Fleet {
             readers: 32,
             stealing: true,
             max_storage_rate: None,
-            max_send_rate: None,
+            send_caps: Vec::new(),
             cold_agents: false,
             cores: None,
         }

@@ -304,7 +304,8 @@ mod tests {
     #[test]
     fn a_cap_on_sending_earns_patience_only_if_all_have_it() {
         let capped = LinkStats { send_cap: Some(1000), patience_ms: 60_000, ..loader(1000) };
-        let after = |send_cap| findings(&[capped, LinkStats { send_cap, ..loader(0) }], Health::Good)[1].1;
+        let idle = LinkStats { peaks: PeakRates { link: 1000, ..PeakRates::default() }, ..loader(0) };
+        let after = |send_cap| findings(&[capped, LinkStats { send_cap, ..idle }], Health::Good)[1].1;
         assert_eq!([Some(1000), Some(9000), None].map(after), [60_000, 1250, 1250].map(ms));
     }
 

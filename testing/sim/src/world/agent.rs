@@ -125,9 +125,9 @@ pub fn key_of(source: Source) -> SourceKey {
 }
 
 impl Host {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, id: HostId) -> Self {
         let copies = scenario.models.iter().map(|_| Copy::default()).collect();
-        let meter = Meter::new(scenario.fleet.max_send_rate);
+        let meter = Meter::new(scenario.fleet.send_caps.get(id).copied());
         Self { copies, meter, cache: scenario.memory.map(Cache::new), ..Self::default() }
     }
 }

@@ -182,7 +182,7 @@ impl World<'_> {
         let host = &mut self.hosts[id];
         (host.is_running, host.life, host.pauses) = (false, host.life + 1, 0);
         host.off_turns.clear();
-        host.meter = chainload_chain::Meter::new(self.scenario.fleet.max_send_rate);
+        host.meter = chainload_chain::Meter::new(self.scenario.fleet.send_caps.get(id).copied());
         self.resume(id);
         self.drop_index(id, how == Fault::Crash);
         if self.scenario.memory.is_some() {

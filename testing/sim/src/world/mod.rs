@@ -184,7 +184,7 @@ impl<'a> World<'a> {
             agenda: Agenda::new(),
             network: Network::new(fleet),
             registry: Registry::new(racks, fleet.sites.clone()),
-            hosts: (0..fleet.hosts()).map(|_| Host::new(scenario)).collect(),
+            hosts: (0..fleet.hosts()).map(|id| Host::new(scenario, id)).collect(),
             accounts: manifests.iter().map(account).collect(),
             manifests,
             last_number: 0,

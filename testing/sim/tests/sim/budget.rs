@@ -168,7 +168,7 @@ fn racks_that_keep_to_the_same_cap_on_sending_read_one_copy() {
         scenario.models[0] = Model { bytes: 30 << 20, files: 1, chunk_bytes: 1 << 20 };
         let fleet = &mut scenario.fleet;
         (fleet.link, fleet.uplink, fleet.storage_per_node) = (125e6, 250e6, 5e6);
-        (fleet.readers, fleet.max_send_rate) = (1, Some(1_000_000));
+        (fleet.readers, fleet.send_caps) = (1, vec![1_000_000; fleet.hosts()]);
         assert_copies_at_most(1.05, scenario);
     }
 }
@@ -182,4 +182,18 @@ fn loads_that_have_starved_through_an_outage_keep_to_the_budget_of_readers() {
     for report in play(scenario.at(3.0, for_seconds(60.0, Who::All, Fault::StorageErrors(1.0)))) {
         assert!(report.peak_readers <= 4, "{} read at once: {report}", report.peak_readers);
     }
+}
+
+/// With no cap they need 10 s.
+#[test]
+fn one_node_with_a_low_cap_on_sending_holds_up_no_mate() {
+    let mut scenario = racks(&[5]).at(0.1, LOAD_ALL);
+    scenario.models[0] = Model { bytes: 80 << 20, files: 1, chunk_bytes: 4 << 20 };
+    let fleet = &mut scenario.fleet;
+    (fleet.link, fleet.storage, fleet.storage_per_node, fleet.send_caps) = (10e6, 10e6, 10e6, vec![200_000]);
+    scenario.starved *= 5;
+    // The wait is so long that the node is at last taken for fallen.
+    chainload_abilities::known_bug("N410", "promise 5 broken", || {
+        play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) < 25.0, "held up: {it}"));
+    });
 }
