@@ -3,7 +3,7 @@
 import os
 import time
 
-from conftest import Cluster, wait_until
+from conftest import Cluster, known_bug, wait_until
 from server import Exchange, Server, served
 
 CAP = 2_000_000
@@ -53,3 +53,27 @@ def test_a_nodes_urgent_part_does_not_starve_its_rack_peers(cluster: Cluster) ->
         assert sum(it.sent_bytes for it in store.log if it.path == "/m/urgent") < sizes["urgent"]
         for load in loads:
             load.kill()
+
+
+def test_parts_with_missing_files_fail_within_a_minute_under_a_tight_cap(cluster: Cluster) -> None:
+    chunk, missing = 2 << 20, [f"z{it}" for it in range(5)]
+    with Server(lambda exchange: served(exchange, cluster.store)) as store:
+        agents = [cluster.add_agent("rack", store=store.url, max_storage_rate=chunk // 4) for _ in range(2)]
+        wait_until(lambda: all(it.command("status").stdout.startswith("2 nodes") for it in agents))
+        folder = cluster.store / "m"
+        folder.mkdir()
+        for name, chunks in {"sound": 20, **dict.fromkeys(missing, 1)}.items():
+            (folder / name).write_bytes(os.urandom(chunks * chunk))
+        flags = ["--store", cluster.store, "--name=m", f"--chunk-size={chunk}"]
+        version = cluster.command("publish", folder, *flags).stdout.split()[-1]
+        for name in missing:
+            (folder / name).unlink()
+        agents[0].spawn("run", version, "--only=sound", "--", "true")
+        wait_until(lambda: any(it.path == "/m/sound" for it in store.log))
+        loads = [
+            agents[0].spawn("run", version, f"--only={it}", "--timeout=60", "--", "true") for it in missing
+        ]
+        codes = [it.wait() for it in loads]
+    assert 0 not in codes
+    with known_bug("P407", "are still waiting"):
+        assert set(codes) == {65}, f"some are still waiting: {codes}"
