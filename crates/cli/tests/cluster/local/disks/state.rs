@@ -208,7 +208,7 @@ fn an_unpin_from_before_a_late_mount_stands() -> Result<()> {
     host.load(&freed).and_then(|_| host.must(&["unpin", &freed]))?;
     host.mount_state(agent.0.id())?;
     wait_until("it is back", || is_pinned(&host, &kept))?;
-    wait_until("it is unpinned", || !is_pinned(&host, &freed))?;
+    assert!(!is_pinned(&host, &freed), "pinned again");
     let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
     assert!(is_pinned(&host, &kept) && !is_pinned(&host, &freed));
     Ok(())
@@ -281,7 +281,7 @@ fn a_second_late_mount_brings_back_no_pin_from_the_first() -> Result<()> {
     let agent = host.agent(&[STATE])?;
     host.mount_state(agent.0.id())?;
     wait_until("it is back again", || is_pinned(&host, &kept))?;
-    wait_until("it is unpinned", || !is_pinned(&host, &freed))?;
+    assert!(!is_pinned(&host, &freed), "pinned again");
     let _agent = host.power_off(agent).and_then(|()| host.agent(&[STATE]))?;
     assert!(is_pinned(&host, &kept) && !is_pinned(&host, &freed));
     Ok(())

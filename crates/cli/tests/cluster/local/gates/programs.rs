@@ -56,6 +56,7 @@ fn a_copy_or_an_archive_that_is_begun_early_is_whole() -> Result<()> {
             ),
             verdict => assert_eq!(verdict, "same"),
         }
+        assert_eq!(shell.ask("diff -rq copy x | grep -vc '^Only in x'")?, "0", "{kind}");
     }
     Ok(())
 }
