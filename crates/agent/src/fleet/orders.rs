@@ -50,6 +50,8 @@ pub struct Orders {
     manager: Manager,
     rollouts: Arc<Rollouts>,
     pub marks: Marks,
+    /// As it was last seen. A record that is merged with one begun apart may take that one's id, and is still the same fleet's.
+    fleet: Mutex<Option<FleetId>>,
     /// The record as it was last parsed.
     wanted: Mutex<Parsed>,
     /// Held for a version's pin or copy, from before an act until it has been marked.
@@ -91,7 +93,8 @@ impl Orders {
         wishes.mark_changed();
         let marks = Marks::new(me.clone(), registry.clone(), cache.manage());
         let (wanted, (turns, tries, present)) = ((wishes, None).into(), Default::default());
-        Self { me, registry, cache, manager, rollouts, marks, wanted, turns, tries, present }
+        let fleet = registry.remembered_number().map(|it| it.0).into();
+        Self { me, registry, cache, manager, rollouts, marks, fleet, wanted, turns, tries, present }
     }
 
     pub fn obeys_by_itself(&self) -> bool {
@@ -192,7 +195,11 @@ impl Orders {
         };
         // An agent with no registry may draw another id at each start.
         let id_of = |fleet: FleetId| if self.registry.is_shared() { fleet.0 } else { 0 };
-        let (cache, fleet) = (self.cache.manage(), id_of(self.registry.fleet_id()?));
+        let (mut last, id) = (self.fleet.lock(), self.registry.fleet_id()?);
+        let (cache, fleet) = (self.cache.manage(), id_of(id));
+        if let Some(last) = last.replace(id).filter(|it| *it != id) {
+            self.marks.change(|it| it.rename_fleet(id_of(last), fleet));
+        }
         let trouble = cache.pins_trouble().filter(|it| !matches!(it, ManageError::StateFails(..)));
         let is_all = cache.sees_every_copy();
         let (copies, pins) = (cache.versions().into_iter(), cache.operators_pins());

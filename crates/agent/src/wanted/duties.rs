@@ -219,6 +219,10 @@ impl Obeyed {
         self.former = Some(left.into());
     }
 
+    pub fn rename_fleet(&mut self, from: u64, to: u64) {
+        self.reviewed.iter_mut().filter(|it| it.0 == from).for_each(|it| it.0 = to);
+    }
+
     /// 0.4.0 did not note how far it had reviewed, so the record that it had heard stands for that.
     /// An agent that `is_alone` has not heard it, and keeps those marks for whichever fleet it joins.
     pub fn begin_at(&mut self, heard: Option<(u64, u64)>, is_alone: bool) {

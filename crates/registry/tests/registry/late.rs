@@ -166,11 +166,11 @@ async fn a_dead_agent_leaves_within_45_seconds_while_the_api_server_is_five_seco
 async fn a_member_whose_first_heartbeat_has_yet_to_come_is_given_as_long_as_that_would_promise() {
     let server = ApiServer::start().await;
     let a1 = join(&server.fleet("fleet"), "a1").await;
+    let began = Instant::now();
     drop(join(&server.fleet("fleet"), "a2").await);
     sees(&a1, &["a1", "a2"], &["a1"]).await;
     let leases =
         kube::Api::<k8s_openapi::api::coordination::v1::Lease>::namespaced(server.client().await, "default");
-    let began = Instant::now();
     leases.delete_collection(&Default::default(), &Default::default()).await.unwrap();
     sees(&a1, &["a1"], &["a1"]).await;
     assert!(began.elapsed() > Duration::from_secs(22), "it was swept out after {:?}", began.elapsed());

@@ -119,7 +119,11 @@ fn store_record(cluster: &Cluster, text: &str) -> Result<()> {
 fn record_by_hand(cluster: &Cluster, wishes: impl IntoIterator<Item = Value>) -> Result<()> {
     let entry = |it: Value| (it["id"].as_str().unwrap().to_owned(), json!({"number": 1, "wish": it}));
     let entries = serde_json::Map::from_iter(wishes.into_iter().map(entry));
-    let record = json!({"fleet": u64::MAX, "addresses": [], "entries": entries, "floor": 0}).to_string();
+    store_sealed(cluster, u64::MAX, entries.into())
+}
+
+fn store_sealed(cluster: &Cluster, fleet: u64, entries: Value) -> Result<()> {
+    let record = json!({"fleet": fleet, "addresses": [], "entries": entries, "floor": 0}).to_string();
     let secret = chainload_wire::Secret::read(flag(cluster, 0, "--secret-file").as_ref())?;
     let seals = chainload_wire::Security::new(Some(secret), None)?.seals(record.as_bytes());
     store_record(cluster, &format!("{} {record}", seals[0]))

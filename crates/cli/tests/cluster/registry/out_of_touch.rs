@@ -91,3 +91,19 @@ fn a_node_that_has_started_twice_with_no_registry_obeys_the_eviction_that_it_mis
     cluster.start_agents([1])?;
     wait_until("it has obeyed", || cached(&cluster, 1, &model).is_null())
 }
+
+#[test]
+fn a_fleet_whose_record_takes_another_id_is_still_the_one_whose_eviction_a_node_has_missed() -> Result<()> {
+    let (cluster, gate, mut agent) = pair()?;
+    let model = held_by(&cluster, &[0, 1])?;
+    // An agent remembers no record that is empty.
+    printed(&cluster, 1, &["prefetch", &cluster.publish("other", Shape::of(1000))?.reference])?;
+    kill_process(Pid::from_child(&agent.0), Signal::TERM)?;
+    agent.exit_code()?;
+    outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
+    // As a blank agent with a slow clock begins it, in a registry that has been emptied.
+    store_sealed(&cluster, 1, json!({}))?;
+    wait_until("it is put back", || stored_record(&cluster).is_ok_and(|it| it.contains(&model.reference)))?;
+    let _agent = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    wait_until("it has obeyed", || cached(&cluster, 1, &model).is_null())
+}
