@@ -117,19 +117,30 @@ async fn write(api: &Kubernetes, pulses: &mut watch::Receiver<Pulse>, old: &Puls
     // The server ignores a write that changes nothing.
     let text = format!("{} members after revision {}", old.members, old.revision);
     let before = pulses.borrow().revision.clone();
-    let ours = api.put(&api.map(&api.name(PULSE), EVERYONE, &old.revision, text)).await?;
+    let (began, patience) = (Instant::now(), api.connection.patience.get());
+    let ours = match api.put(&api.map(&api.name(PULSE), EVERYONE, &old.revision, text)).await {
+        Err(error) if began.elapsed() < patience => return Err(error),
+        ours => ours,
+    };
     // Ours or another's is on its way.
     while pulses.borrow_and_update().revision == before {
-        let news = timeout(api.connection.patience.get(), pulses.changed()).await;
+        let news =
+            timeout(if ours.is_ok() { api.connection.patience.get() } else { EVERY }, pulses.changed()).await;
         _ = news.map_err(|_| unavailable("its watch is silent"))?;
     }
-    Ok(ours.and_then(|it| it.resource_version()))
+    // A server that has just become slow may have taken the write that we gave up on.
+    Ok(ours.map_or_else(|_| Some(pulses.borrow().revision.clone()), |it| it?.resource_version()))
 }
 
 async fn keep_sweeping(api: &Kubernetes, seen: &mut Seen, counts: &watch::Sender<u64>) -> Result<Infallible> {
     loop {
         let began = Instant::now();
-        counts.send_replace(sweep(api, seen).await?);
+        // The second try has more patience.
+        let count = match sweep(api, seen).await {
+            Ok(count) => count,
+            Err(_) => sweep(api, seen).await?,
+        };
+        counts.send_replace(count);
         sleep_until(began + EVERY).await;
     }
 }
