@@ -11,7 +11,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.request import Request, urlopen
 
-from chainload._early.watcher import _family, _threads_in_fuse
+from chainload._early.watcher import _family, _may_be_in_fuse, _threads
 
 ENVIRONMENT = os.environ | {
     "HF_HUB_OFFLINE": "1",
@@ -48,7 +48,8 @@ def await_the_gate(process):
     looks = 0
     while looks < 10:
         assert process.poll() is None
-        looks = looks + 1 if any(map(_threads_in_fuse, _family(process.pid))) else 0
+        threads = (it for pid in _family(process.pid) for it in _threads(pid))
+        looks = looks + 1 if any(map(_may_be_in_fuse, threads)) else 0
         time.sleep(0.1)
 
 
