@@ -35,6 +35,17 @@ A separate reading did not approve the first three. Each passed at 399499e5, and
 | A rollout beside waiting servers | It still cancels each round's rollout, so at most two run at once. |
 | Long lists from a peer | The bound on chunks' lengths is 32 times as high, as the product's is (P401). This was approved. |
 
+## In turn with 0.4.0
+
+An outside judge restarted 400 scaled-down servers with no fault, on 32 cores, with 2571b83c and 28a1ce86 in turn. The host withheld much CPU, so every run missed its limit of 86 s, and these show neither a gain nor a loss.
+
+| build | serving, s | copies read | CPU-seconds a GB | seconds of CPU withheld |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 121.3, 122.9, 103.8 | 1.00, 1.00, 1.00 | 57, 57, 51 | 952, 899, 407 |
+| now | 135.0, 111.0, 112.7 | **1.81**, 1.00, 1.00 | 65, 53, 53 | 1,194, 459, 431 |
+
+Two things may be losses, and are not traced: the 1.81 copies of the most starved run, and 7 to 9 s more at about the same withheld CPU. No logs were kept.
+
 ## Earlier breaches of the outside check
 
 Twenty stretches for the record, tags, `gc` and power cuts ran on ae92168f.
