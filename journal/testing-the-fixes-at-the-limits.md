@@ -58,3 +58,15 @@ Twenty stretches for the record, tags, `gc` and power cuts ran on ae92168f.
 | 32, 137, 147, 229 | `absences`, `backs` | As intended: an unknown outcome is 74, a spare has the pins, and a second `tag --back` moves nothing. |
 | 41 | `keeps`, on 7af149e5 | [D6d](bugs/D6d-risen-files-do-not-return.md). |
 | 29, 73, 104 | `snug-churn`, `snug`, `vanishings` | Seen once before, and not again in six runs. Not traced. |
+
+## The outside check, after the last fix
+
+56 of its stretches ran on 28a1ce86, 22 at once: 63,885 calls under 2,612 faults.
+
+| promise | stretch | what it saw | verdict |
+| --- | --- | --- | --- |
+| 6 | `collapse`, `collapse-pair` | A healthy node waited 10.4 and 10.9 s, in 2 of 228 trials. | P5 and P6. |
+| 4 | `calm-slow` | A node on a slow link with a queue of 2 s lost etcd and storage, and got no chunk for 102 s. | **Not traced.** It may be P12. |
+| 193, 66 | `orders` | Two nodes kept a copy that they had loaded while etcd was down, or just restored. | Keeping wins. |
+| 193, 66 | `orders`, `orders-rotating` | Two kept a copy that they had loaded 0.1 to 0.3 s before an eviction that called them absent. | **Not traced.** They had probably not read the record since. |
+| 209 | `declared-tight` | A declared model was staged and never pinned, below one that does not fit on the disk. | **Not traced.** The plan may count on coding to make the higher one fit. |
