@@ -23,7 +23,7 @@ from ._publishing import prefetch, publish, tag
 from ._tensors import TensorPlace
 from ._version import Version, inherited
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 __all__ = [
     "DEFAULT_SOCKET",
