@@ -92,7 +92,7 @@ impl Manager {
         let is_misnamed = async || self.cache.manifest(model.digest).is_some() && !self.has(model).await;
         let act = async || match action == Action::Pin && is_misnamed().await {
             true => Err(ManageError::NotCached),
-            false => until_in_order(|| self.act(action, model, Instant::now())).await,
+            false => until_in_order(|| self.act(action, model, None, Instant::now())).await,
         };
         let outcome = act().await.map_err(|error| {
             let kind = match error {
@@ -130,11 +130,12 @@ impl Manager {
         Ok(())
     }
 
-    /// `given` is the command's time, as [`Order`] means it.
+    /// `given` is the command's time, as [`Order`] means it. One from the fleet's record has a `number`.
     pub async fn act(
         &self,
         action: Action,
         model: &ModelRef,
+        number: Option<u64>,
         given: Instant,
     ) -> Result<Outcome, ManageError> {
         let is_being_released = || {
@@ -149,7 +150,7 @@ impl Manager {
         }
         let is_wanted = |load: &LoadState| load.model.digest == model.digest && !load.ends_with_leases;
         for pause in PAUSES_FOR_ABANDONED_LOADS {
-            match self.act_once(action, model, given).await {
+            match self.act_once(action, model, number, given).await {
                 Err(ManageError::Loading) if !self.loads.states().iter().any(is_wanted) => sleep(pause).await,
                 // A spread version's path leads nowhere until it has its gate.
                 Ok(outcome) if matches!(action, Action::Pin) => {
@@ -160,7 +161,7 @@ impl Manager {
                 outcome => return outcome,
             }
         }
-        self.act_once(action, model, given).await
+        self.act_once(action, model, number, given).await
     }
 
     /// Whether there is anything to pin under this name, which it learns. Loads trust every name that the cache has, so
@@ -180,15 +181,16 @@ impl Manager {
     }
 
     /// For a pin that was lost with the node's state. It needs no copy.
-    pub async fn pin_again(&self, model: &ModelRef) -> Result<Outcome, ManageError> {
+    pub async fn pin_again(&self, model: &ModelRef, number: u64) -> Result<Outcome, ManageError> {
         let (manager, model) = (self.cache.manage(), model.clone());
-        chainload_cache::apart(move || manager.pin_again(model)).await?.map(|()| Outcome::Done)
+        chainload_cache::apart(move || manager.pin_again(model, number)).await?.map(|()| Outcome::Done)
     }
 
     async fn act_once(
         &self,
         action: Action,
         model: &ModelRef,
+        number: Option<u64>,
         given: Instant,
     ) -> Result<Outcome, ManageError> {
         if action == Action::Unpin && self.rollouts.keeps_pinned(model.digest) {
@@ -209,10 +211,12 @@ impl Manager {
         let is_declared = rollouts.forbids_evicting(digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
-            Action::Pin => cache.manage().pin(digest).map(|()| match cache.manage().pins_are_volatile() {
-                false => ("pinned", Outcome::Done),
-                true => ("pinned until a reboot", Outcome::DoneUntilReboot),
-            }),
+            Action::Pin => {
+                cache.manage().pin_for(digest, number).map(|()| match cache.manage().pins_are_volatile() {
+                    false => ("pinned", Outcome::Done),
+                    true => ("pinned until a reboot", Outcome::DoneUntilReboot),
+                })
+            }
             Action::Unpin => cache.manage().unpin(digest).map(done("unpinned")),
             Action::EvictDryRun => match check_evictable(&cache, digest, is_declared, is_wanted) {
                 found @ (Ok(()) | Err(ManageError::NotCached)) => {

@@ -164,7 +164,12 @@ impl Manager {
 
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
-        self.pin_with(digest, move |list, name, now| list.command(digest, Some(name), now))
+        self.pin_for(digest, None)
+    }
+
+    /// The same, for the fleet's `order` with this number, if any.
+    pub fn pin_for(&self, digest: Digest, order: Option<u64>) -> Result<(), ManageError> {
+        self.pin_with(digest, move |list, name, now| list.pin(digest, name, order, now))
     }
 
     /// The same, but it is among [`Self::declared_pins`] unless [`Self::pin`] is called for it, before or after.
@@ -173,8 +178,8 @@ impl Manager {
     }
 
     /// Puts back a pin that was confirmed before the list was lost, though there may be no copy by now.
-    pub fn pin_again(&self, ModelRef { name, digest }: ModelRef) -> Result<(), ManageError> {
-        self.change_pins(move |list, _, now| list.command(digest, Some(name), now))
+    pub fn pin_again(&self, ModelRef { name, digest }: ModelRef, order: u64) -> Result<(), ManageError> {
+        self.change_pins(move |list, _, now| list.pin(digest, name, Some(order), now))
             .map(|()| self.pins.hold_in(&mut self.ledger.lock()))
     }
 

@@ -28,7 +28,7 @@ use crate::{
     rollout::Rollouts,
     wanted::{
         Verb, Wanted,
-        duties::{Duties, Duty, Held, Node},
+        duties::{ALONE, Duties, Duty, Held, Node},
     },
 };
 
@@ -194,7 +194,7 @@ impl Orders {
             wanted.clone()?
         };
         // An agent with no registry may draw another id at each start.
-        let id_of = |fleet: FleetId| if self.registry.is_shared() { fleet.0 } else { 0 };
+        let id_of = |fleet: FleetId| if self.registry.is_shared() { fleet.0 } else { ALONE };
         let (mut last, id) = (self.fleet.lock(), self.registry.fleet_id()?);
         let (cache, fleet) = (self.cache.manage(), id_of(id));
         if let Some(last) = last.replace(id).filter(|it| *it != id) {
@@ -246,7 +246,7 @@ impl Orders {
     /// A command that `insists` was still running after the local act that did not see it, and so comes after that.
     pub async fn outcome_of(&self, action: Action, model: &ModelRef, number: u64, insists: bool) -> Outcome {
         if action == Action::EvictDryRun {
-            return self.act(action, model).await;
+            return self.act(action, model, None).await;
         } else if number == 0 {
             return if self.manager.has(model).await { Outcome::Done } else { Outcome::NotCached };
         }
@@ -288,7 +288,7 @@ impl Orders {
                 Outcome::Failed(DECLARED.into())
             }
             None if action == Action::Evict && self.marks.read(|it| it.has_refused(model.digest, number)) => {
-                Some(self.act(Action::EvictDryRun, model).await)
+                Some(self.act(Action::EvictDryRun, model, None).await)
                     .filter(|it| *it != Outcome::Done)
                     .unwrap_or(Outcome::Pinned)
             }
@@ -315,7 +315,9 @@ impl Orders {
             Action::Pin if cache.pins_are_volatile() => is_pinned.then_some(Outcome::DoneUntilReboot),
             Action::Pin => is_pinned.then_some(Outcome::Done),
             Action::Unpin => (!is_pinned).then_some(Outcome::Done),
-            _ => Some(self.act(Action::EvictDryRun, model).await).filter(|it| *it == Outcome::NotCached),
+            _ => {
+                Some(self.act(Action::EvictDryRun, model, None).await).filter(|it| *it == Outcome::NotCached)
+            }
         }
     }
 
@@ -359,14 +361,14 @@ impl Orders {
         }
         let mut outcome = match duty {
             Duty { action: Action::Pin, is_local: true, model, .. } => {
-                outcome_of(self.manager.pin_again(model).await)
+                outcome_of(self.manager.pin_again(model, duty.number).await)
             }
-            _ => self.act(duty.action, &duty.model).await,
+            _ => self.act(duty.action, &duty.model, Some(duty.number)).await,
         };
         if outcome == Outcome::Loading {
             sleep(MOMENT).await;
             if !is_over() {
-                outcome = self.act(duty.action, &duty.model).await;
+                outcome = self.act(duty.action, &duty.model, Some(duty.number)).await;
             }
         }
         let is_over = self.marks.change(|it| it.handle_outcome(duty, &outcome, is_told));
@@ -385,12 +387,12 @@ impl Orders {
     }
 
     /// An order's name was checked before it was recorded, so a pin goes by its digest.
-    async fn act(&self, action: Action, model: &ModelRef) -> Outcome {
+    async fn act(&self, action: Action, model: &ModelRef, number: Option<u64>) -> Outcome {
         let given = Instant::now();
         if action == Action::Pin {
             self.manager.has(model).await;
         }
-        outcome_of(self.manager.act(action, model, given).await)
+        outcome_of(self.manager.act(action, model, number, given).await)
     }
 }
 

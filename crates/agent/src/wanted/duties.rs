@@ -18,6 +18,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Order, Verb, Wanted};
 
+/// The fleet of an agent with no registry.
+pub const ALONE: u64 = 0;
 const ANY_FLEET: u64 = u64::MAX;
 
 pub struct Node {
@@ -211,11 +213,11 @@ impl Obeyed {
             if is_new || there.as_ref().is_some_and(|it| it.is_kept) {
                 done.keep(held, latest, wanted, me);
             }
-            done.is_kept = false;
             if let Some(there) = there {
                 (done.unsettled, done.command) = (there.unsettled.take(), there.command.take());
             }
         }
+        left.versions.values_mut().for_each(|it| it.is_kept = false);
         self.former = Some(left.into());
     }
 
@@ -287,6 +289,10 @@ impl Obeyed {
         self.versions.entry(digest).or_default().evicted_here = heard.saturating_add(1);
     }
 
+    fn is_alone(&self) -> bool {
+        self.reviewed.is_some_and(|it| it.0 == ALONE)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty() && self.former.is_none()
     }
@@ -343,6 +349,10 @@ impl Obeyed {
             let done = self.versions.entry(*digest).or_default();
             (done.copy, done.unsettled) = (done.copy.max(it.copy), done.unsettled.max(it.unsettled));
             (done.command, done.is_kept) = (it.command.clone().or(done.command.take()), true);
+        }
+        // The next review leaves the fleet for those marks, which show what was done outside it.
+        if meanwhile.is_alone() && !self.is_alone() {
+            self.former = Some(Self { former: None, ..meanwhile.clone() }.into());
         }
         self
     }

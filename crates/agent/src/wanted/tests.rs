@@ -10,11 +10,13 @@ use chainload_client::{
 use proptest::{collection::vec, prelude::*};
 
 use super::{
-    duties::{Duties, Held, Node, Obeyed},
+    duties::{ALONE, Duties, Held, Node, Obeyed},
     orders::{MOST_LOCAL, MOST_SPENT},
     tags::move_tag,
     *,
 };
+
+const FLEET: u64 = 7;
 
 pub(super) fn model(version: u8) -> ModelRef {
     ModelRef { name: "m".into(), digest: Digest([version; 32]) }
@@ -91,8 +93,8 @@ impl Machine {
             id: name.into(),
             trusts_the_record: true,
         };
-        let (obeyed, cached, pinned, leased, away, staged, fleet, heard, ticket) = Default::default();
-        Self { me, obeyed, cached, pinned, leased, away, staged, fleet, heard, ticket }
+        let (obeyed, cached, pinned, leased, away, staged, heard, ticket) = Default::default();
+        Self { me, obeyed, cached, pinned, leased, away, staged, fleet: FLEET, heard, ticket }
     }
 
     /// It has loaded these while it heard the record.
@@ -329,13 +331,14 @@ fn a_state_that_comes_late_obeys_an_eviction_again_for_the_copy_that_comes_with_
 fn a_state_that_comes_late_takes_the_pin_that_was_given_alone() {
     let (mut record, mut node, state) = without_its_state();
     let mut alone = Record::default();
-    node.join(1, &mut alone);
+    node.join(ALONE, &mut alone);
     node.act(Some(Verb::Pin), 0);
     node.catch_up(&mut alone, None);
     node.obeyed = state.with_acts_of(&node.obeyed);
+    node.cached.insert(1);
     node.catch_up(&mut alone, None);
-    node.join(0, &mut record);
-    chainload_abilities::known_bug("F416", "it is lost", || assert!(node.pinned.contains(&0), "it is lost"));
+    node.join(FLEET, &mut record);
+    assert_eq!((node.cached, node.pinned), ([0].into(), [0].into()));
 }
 
 #[test]
@@ -345,13 +348,13 @@ fn a_node_that_has_run_alone_keeps_what_it_did_there_and_obeys_the_rest_of_what_
     [Verb::Unpin, Verb::Evict].into_iter().for_each(|it| record.order(it, pinned, 0));
     record.order(Verb::Evict, idle, 0);
     let (mut node, mut alone) = (Machine::with([loaded, idle, evicted], &mut record), Record::default());
-    node.join(1, &mut alone);
+    node.join(ALONE, &mut alone);
     [loaded, evicted].into_iter().for_each(|it| record.order(Verb::Evict, it, 0));
     [(None, pinned), (Some(Verb::Pin), pinned), (None, loaded)]
         .into_iter()
         .for_each(|it| node.act(it.0, it.1));
     node.catch_up(&mut alone, None);
-    node.join(0, &mut record);
+    node.join(FLEET, &mut record);
     assert_eq!((node.cached, node.pinned), ([pinned, loaded, idle].into(), [pinned].into()));
 }
 
@@ -415,7 +418,7 @@ fn a_node_that_was_last_run_by_0_4_0_obeys_what_the_record_has_since_forgotten()
     let mut node = Machine::new("me");
     (node.cached, node.pinned) = ([evicted, by_fleet, by_hand].into(), [by_fleet, by_hand].into());
     node.obeyed = serde_json::from_value(json!({"versions": versions, "floor": 0})).unwrap();
-    node.obeyed.begin_at(Some((0, record.number)), false);
+    node.obeyed.begin_at(Some((FLEET, record.number)), false);
     record.date = 100;
     record.order(Verb::Evict, evicted, 0);
     record.order(Verb::Unpin, by_fleet, 0);
@@ -436,9 +439,23 @@ fn a_member_of_0_4_0_that_is_upgraded_alone_keeps_its_marks_for_its_fleet() {
     (node.cached, node.obeyed) =
         ([0, 1].into(), serde_json::from_value(json!({"versions": versions})).unwrap());
     node.obeyed.begin_at(None, true);
-    node.join(1, &mut Record::default());
-    node.join(0, &mut record);
+    node.join(ALONE, &mut Record::default());
+    node.join(FLEET, &mut record);
     assert_eq!((node.cached, node.pinned), ([0].into(), [].into()));
+}
+
+#[test]
+fn a_pin_that_a_member_of_0_4_0_repeated_alone_outlasts_the_unpin_that_it_had_missed() {
+    let (mut record, mut node) = (Record { date: 50, ..Record::default() }, Machine::new("me"));
+    record.order(Verb::Pin, 0, 0);
+    // That release left these marks as they were while it ran alone.
+    let pinned = json!({"pin": {"number": 50, "date": 0}, "copy": {"number": 0, "date": 0}});
+    node.obeyed = serde_json::from_value(json!({"versions": {model(0).digest.to_string(): pinned}})).unwrap();
+    (node.cached, node.pinned) = ([0].into(), [0].into());
+    node.obeyed.begin_at(Some((FLEET, record.number)), false);
+    record.order(Verb::Unpin, 0, 0);
+    node.catch_up(&mut record, None);
+    chainload_abilities::known_bug("F416", "it is lost", || assert!(node.pinned.contains(&0), "it is lost"));
 }
 
 #[test]

@@ -45,6 +45,9 @@ pub(crate) struct List {
     /// The times of the unpins that were given on this node. Another may be a fleet's old one, or end a declaration.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     unpinned_here: BTreeMap<Digest, Time>,
+    /// The times of the pins that only the fleet's record has asked for, each with the number of that order.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    ordered: BTreeMap<Digest, (Time, u64)>,
     /// The list that last gave way to this one: when it began, and its clock. It may lie beneath the mount, and turn up again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     given: Option<(Time, Time)>,
@@ -119,6 +122,18 @@ impl List {
         }
     }
 
+    /// An `order`'s number is about the date on which it was given.
+    pub fn pin(&mut self, digest: Digest, name: String, order: Option<u64>, now: Time) {
+        let is_own = self.has_pin(digest) && self.order_for(digest).is_none();
+        self.command(digest, Some(name), now);
+        self.ordered.extend(order.filter(|_| !is_own).map(|it| (digest, (self.clock, it))));
+    }
+
+    fn order_for(&self, digest: Digest) -> Option<u64> {
+        let (at, number) = self.ordered.get(&digest)?;
+        (self.commands.get(&digest)?.0 == *at).then_some(*number)
+    }
+
     /// Takes a newer copy whole, and returns whether it did. A start alone makes no copy the newer, since a restored one
     /// is started too. Of two that were begun apart, one gives way if it has had no command, or lacks what a folder has heard.
     pub fn take_if_newer(&mut self, other: Self, here: &Here) -> bool {
@@ -171,7 +186,11 @@ impl List {
         let declared = Vec::from_iter(meanwhile.declared_pins());
         let given = self.given.filter(|it| Some(it.0) == meanwhile.began).map_or(0, |it| it.1);
         for (&digest, (at, name)) in meanwhile.commands.iter().filter(|it| it.1.0 > given) {
+            let ended = self.commands.get(&digest).filter(|it| it.1.is_none()).map(|it| it.0);
             match name.clone() {
+                // If the dates mislead, the true state has yet to obey that order.
+                Some(_)
+                    if meanwhile.order_for(digest).zip(ended).is_some_and(|(order, end)| order <= end) => {}
                 Some(name) if declared.contains(&digest) => {
                     self.pin_as_declared(digest, name, meanwhile.clock)
                 }
@@ -284,6 +303,7 @@ impl List {
         for marks in [&mut self.declared, &mut self.unpinned_here] {
             marks.retain(|digest, at| self.commands.get(digest).is_some_and(|it| it.0 == *at));
         }
+        self.ordered.retain(|digest, (at, _)| self.commands.get(digest).is_some_and(|it| it.0 == *at));
         self.evictions.retain(|_, at| *at >= self.evictions_from);
         self.evicted_ids.retain(|digest, _| self.evictions.contains_key(digest));
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);
@@ -377,6 +397,25 @@ fn an_unpin_that_has_lain_beneath_the_mount_ends_no_later_pin() {
     true_one.command(later, Some("m".into()), 20);
     list.give_way_to(true_one);
     assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [later]);
+}
+
+#[test]
+fn a_list_that_gives_way_revives_no_pin_by_an_order_from_before_its_end() {
+    let all @ [replayed, later, own, repeated] = [1, 2, 3, 4].map(|it| Digest([it; 32]));
+    let (mut true_one, mut list) = (List::default(), List::default());
+    all.into_iter().for_each(|it| true_one.command(it, None, 10));
+    let early = Some(5);
+    let pins = [
+        (replayed, early),
+        (later, Some(20)),
+        (own, None),
+        (own, early),
+        (repeated, early),
+        (repeated, None),
+    ];
+    pins.into_iter().for_each(|(digest, order)| list.pin(digest, "m".into(), order, 30));
+    list.give_way_to(true_one);
+    assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [later, own, repeated]);
 }
 
 #[test]

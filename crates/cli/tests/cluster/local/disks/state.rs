@@ -259,9 +259,8 @@ fn a_late_mount_brings_back_no_pin_whose_end_the_registry_has_missed() -> Result
     let before = fs::read(host.path("away/pins.json"))?;
     host.mount_state(agent.0.id())?;
     wait_until("it is back", || fs::read(host.path("home/state/pins.json")).is_ok_and(|it| it != before))?;
-    let is_pinned = has_stored_pin(&host, &model);
-    chainload_abilities::known_bug("F412", "pinned again", || assert!(!is_pinned, "pinned again"));
-    Ok(())
+    assert!(!has_stored_pin(&host, &model), "pinned again");
+    wait_until("it is not listed as pinned", || !is_pinned(&host, &model))
 }
 
 #[test]
