@@ -37,6 +37,23 @@ def test_a_declared_tag_is_followed_to_where_a_restore_has_put_it(cluster: Clust
         assert first in pinned(agent), "it is not followed"
 
 
+def test_a_declared_tag_is_followed_though_its_version_went_while_the_agents_were_off(
+    cluster: Cluster,
+) -> None:
+    first, second = (cluster.publish("m", {it: b"weights"}) for it in "ab")
+    cluster.command("tag", first, "prod", "--store", cluster.store, check=True)
+    agent = cluster.add_agent()
+    assert apply(agent, '{ model = "m:prod", pin = true }') == 0
+
+    agent.kill()
+    cluster.command("tag", second, "prod", "--store", cluster.store, check=True)
+    for record in (cluster.store / ".chainload/versions").glob(f"{first}*"):
+        record.unlink()
+    agent.start()
+    wait_until(lambda: pinned(agent) == [second])
+    assert apply(agent, '{ model = "m:prod", pin = true }') == 0
+
+
 def test_apply_succeeds_only_once_a_dropped_pin_is_released(cluster: Cluster) -> None:
     model = cluster.publish("m", {"w": b"weights"})
     own, other = cluster.add_agent(), cluster.add_agent()

@@ -162,6 +162,24 @@ impl Marks {
         true
     }
 
+    /// Gives the record the pins that were made before it could have them. Returns whether that is done.
+    pub async fn copy_earlier_pins(&self) -> bool {
+        let uncopied = |wanted: &Wanted| {
+            let pins = self.cache.operators_pins();
+            let models = self.cache.versions().into_iter().map(|it| it.model);
+            let pins = Vec::from_iter(models.filter(|it| pins.contains(&it.digest)));
+            self.read(|it| Vec::from_iter(it.uncopied(&pins, wanted, &self.me).into_iter().cloned()))
+        };
+        let keep = |edit: &mut chainload_registry::Edit| {
+            for model in uncopied(&Wanted::of(&edit.wishes)) {
+                wanted::keep_local(edit, &self.me.id, Verb::Pin, &model);
+            }
+        };
+        let _turn = self.settling.lock().await;
+        uncopied(&Wanted::of(&self.registry.known_wishes())).is_empty()
+            || matches!(timeout(TIMEOUT, wanted::edit(&self.registry, keep)).await, Ok(Ok(())))
+    }
+
     /// Returns whether the state has it all. If not, those orders are carried out again after a restart.
     pub async fn save(&self) -> bool {
         let save = async {

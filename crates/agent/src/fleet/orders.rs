@@ -34,6 +34,8 @@ use crate::{
 
 /// Readers and operators change the cache without a word to us.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+/// Between two nodes' writes of their earlier pins, on average.
+const BETWEEN_COPIES: Duration = Duration::from_millis(200);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
 /// For news to arrive by itself, or a whole fleet would read the registry. A withdrawn rollout lets go in this time too.
 const MOMENT: Duration = Duration::from_millis(300);
@@ -113,7 +115,26 @@ impl Orders {
             }
             Some(look)
         });
-        tokio::join!(pins, evictions, self.return_from_absences(), self.marks.keep());
+        tokio::join!(
+            pins,
+            evictions,
+            self.return_from_absences(),
+            self.marks.keep(),
+            self.copy_earlier_pins()
+        );
+    }
+
+    /// Once in each start, and the later the larger the fleet, since all its nodes may have been upgraded together.
+    async fn copy_earlier_pins(&self) {
+        while self.obeys_by_itself() && self.registry.is_shared() {
+            sleep(BETWEEN_LOOKS).await;
+            let nodes = self.registry.view().borrow().as_ref().map(|it| it.members.len() * it.seats.len());
+            sleep(BETWEEN_COPIES * fastrand::u32(..=nodes.unwrap_or(0) as u32)).await;
+            let is_reviewed = || self.look().is_some_and(|it| it.trouble.is_none());
+            if self.registry.is_connected() && is_reviewed() && self.marks.copy_earlier_pins().await {
+                return;
+            }
+        }
     }
 
     /// Never returns.

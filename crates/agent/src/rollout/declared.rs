@@ -7,7 +7,7 @@ use std::{
 };
 
 use chainload_client::{
-    AnyRef, Refusal, RefusalKind,
+    AnyRef, ModelRef, Refusal, RefusalKind,
     status::{Declaration, Rollout},
 };
 use chainload_registry::{Edit, View, Wishes};
@@ -33,6 +33,8 @@ const TAGS_AT_ONCE: usize = 32;
 /// Moves share a write of the record, but do not wait for a tag that hangs.
 const BEFORE_A_WRITE: Duration = Duration::from_secs(1);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each is a request, at every look of a node that has another store.
+const MOST_MOVES_BACK: u64 = 100;
 const IS_ELSEWHERE: &str = "the fleet follows a later move of it, or one in another store";
 
 impl Rollouts {
@@ -136,13 +138,22 @@ impl Rollouts {
         let before = self.agreed.lock().get(name).cloned();
         let look = async {
             let (in_store, model) = self.store.last_move(name).await?;
-            let mut seen = Sighting { now: Resolved { model, in_store }, before, has: None };
+            let mut seen = Sighting { now: Resolved { model, in_store }, before, has_had: None };
             if let Some(fleets) = Resolved::of(name, wishes).filter(|it| !seen.may_follow(it)) {
-                seen.has = self.store.locate(&fleets.model).await.is_ok().then_some(fleets.model);
+                let moves_since = in_store.saturating_sub(fleets.in_store).min(MOST_MOVES_BACK) as usize;
+                let has_had = self.store.locate(&fleets.model).await.is_ok()
+                    || moves_since > 0 && self.has_named(name, &fleets.model, moves_since).await?;
+                seen.has_had = has_had.then_some(fleets.model);
             }
             Ok(seen)
         };
         timeout(LOOKUP_TIMEOUT, look).await.map_err(|_| anyhow::anyhow!("the store does not answer"))?
+    }
+
+    /// A hub's name has no history.
+    async fn has_named(&self, name: &str, model: &ModelRef, moves_since: usize) -> anyhow::Result<bool> {
+        let Ok(tag) = name.parse() else { return Ok(false) };
+        Ok(self.store.history(&tag, moves_since + 1).await?.iter().any(|it| it.model.as_ref() == Some(model)))
     }
 }
 

@@ -16,7 +16,7 @@ use chainload_client::{
 use chainload_model::Digest;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Order, Verb, Wanted};
+use super::{Order, Verb, Wanted, orders::MOST_LOCAL};
 
 /// The fleet of an agent with no registry.
 pub const ALONE: u64 = 0;
@@ -308,6 +308,22 @@ impl Obeyed {
             *its <= ticket && (*verb == Verb::Pin || !has_later(wanted, me, Verb::Pin, model.digest, *pin))
         };
         commands.filter(stands).map(|((_, verb, model), _)| (verb, model)).collect()
+    }
+
+    /// Those of these `pins` that only the node itself has, as after an upgrade or a move, while the record has room for them.
+    pub fn uncopied<'a>(&self, pins: &'a [ModelRef], wanted: &Wanted, me: &Node) -> Vec<&'a ModelRef> {
+        let is_uncopied = |model: &&ModelRef| {
+            let done = self.versions.get(&model.digest).cloned().unwrap_or_default();
+            let mut orders =
+                wanted.orders.iter().filter(|it| it.model.digest == model.digest && me.is_meant_by(it));
+            let last = orders.find(|it| matches!(it.verb, Verb::Pin | Verb::Unpin));
+            (!done.is_pinned_by_order && done.command.is_none() && done.unpin == 0)
+                && last.is_none_or(|it| {
+                    it.number <= done.pin && (it.verb == Verb::Unpin || it.local_to.is_none())
+                })
+        };
+        let copies = wanted.orders.iter().filter(|it| it.local_to.is_some() && it.verb == Verb::Pin);
+        pins.iter().filter(is_uncopied).take(MOST_LOCAL.saturating_sub(copies.count())).collect()
     }
 
     /// The registry has been read since the acts up to this ticket began, and its numbers have reached `heard`.

@@ -22,8 +22,8 @@ pub struct Sighting {
     pub now: Resolved,
     /// What its store last said that the fleet followed too.
     pub before: Option<Resolved>,
-    /// The fleet's version, if that store has it.
-    pub has: Option<ModelRef>,
+    /// The fleet's version, if that store has it, or its tag has named it.
+    pub has_had: Option<ModelRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,7 +63,7 @@ impl Sighting {
     }
 
     pub fn is_news(&self, fleets: &Resolved) -> bool {
-        let has_it = self.now.model == fleets.model || self.has.as_ref() == Some(&fleets.model);
+        let has_it = self.now.model == fleets.model || self.has_had.as_ref() == Some(&fleets.model);
         self.has_agreed(fleets) && self.now != *fleets && self.now.in_store >= fleets.in_store
             || has_it && self.now.in_store > fleets.in_store
     }

@@ -459,6 +459,20 @@ fn a_pin_that_a_member_of_0_4_0_repeated_alone_outlasts_the_unpin_that_it_had_mi
 }
 
 #[test]
+fn only_a_nodes_own_pins_that_the_record_lacks_and_has_not_ended_are_copied_to_it() {
+    let (all @ [earlier, ended, copied, ordered], mut record) = ([0, 1, 2, 3], Record::default());
+    let mut node = Machine::new("me");
+    (node.cached, node.pinned) = (all.into(), [earlier, ended].into());
+    record.order(Verb::Unpin, earlier, 0);
+    node.catch_up(&mut record, None);
+    node.act(Some(Verb::Pin), copied);
+    record.order(Verb::Pin, ordered, 0);
+    node.catch_up(&mut record, None);
+    record.order(Verb::Unpin, ended, 0);
+    assert_eq!(node.obeyed.uncopied(&all.map(model), &record.wanted(), &node.me), [&model(earlier)]);
+}
+
+#[test]
 fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
     let nodes = |names: &[&str]| Targets { nodes: names.iter().map(|&it| it.into()).collect(), ..targets(0) };
     for (unpinned, stands) in [(&["b", "a"][..], false), (&["c", "b", "a"], false), (&["a"], true)] {
@@ -584,7 +598,7 @@ fn look(
     let fleets = Resolved::of("m:prod", &record.wishes).unwrap();
     let (now, has) =
         (Resolved { model: model(version), in_store }, (!is_foreign).then_some(fleets.model.clone()));
-    let seen = Sighting { now, before: agreed.clone(), has };
+    let seen = Sighting { now, before: agreed.clone(), has_had: has };
     let before = record.wanted().rollouts;
     record.edit(|it| move_tag(it, "m:prod", &seen));
     if seen.may_follow(&fleets) {
@@ -612,7 +626,7 @@ fn apply(record: &mut Record, seen: Sighting) -> bool {
 
 fn declared(now: Resolved) -> Record {
     let mut record = Record::default();
-    assert!(apply(&mut record, Sighting { now, before: None, has: None }));
+    assert!(apply(&mut record, Sighting { now, before: None, has_had: None }));
     record
 }
 
@@ -620,7 +634,7 @@ fn declared(now: Resolved) -> Record {
 fn an_apply_after_a_restore_lets_the_next_move_count_though_the_version_is_the_same() {
     let [before, now] = [6, 2].map(|in_store| Resolved { in_store, model: model(1) });
     let mut record = declared(before.clone());
-    assert!(apply(&mut record, Sighting { now, before: Some(before), has: None }));
+    assert!(apply(&mut record, Sighting { now, before: Some(before), has_had: None }));
     assert_eq!(look(&mut record, &mut None, (3, 2), false), model(2));
 }
 
@@ -631,7 +645,8 @@ fn a_missed_eviction_is_overtaken_by_a_later_move_of_a_declared_tag() {
     record.edit(|it| _ = start(it, &rollout(2, 0), Duration::MAX, true));
     let mut node = Machine::with([], &mut record);
     record.order(Verb::Evict, 2, 0);
-    let seen = Sighting { now: Resolved { in_store: 2, model: model(2) }, before: Some(first), has: None };
+    let seen =
+        Sighting { now: Resolved { in_store: 2, model: model(2) }, before: Some(first), has_had: None };
     record.edit(|it| move_tag(it, "m:prod", &seen));
     assert_eq!(node.review(&record).evictions, []);
 }
@@ -659,7 +674,7 @@ proptest! {
         // A late sighting does not revive a declaration that has ended.
         record.edit(|it| _ = declare(it, &[], &BTreeMap::new()));
         let now = Resolved { in_store: 99, model: model(7) };
-        record.edit(|it| move_tag(it, "m:prod", &Sighting { now, before: agreed, has: Some(model(last.1)) }));
+        record.edit(|it| move_tag(it, "m:prod", &Sighting { now, before: agreed, has_had: Some(model(last.1)) }));
         prop_assert_eq!((record.wanted().rollouts.len(), record.wishes.len()), (0, 1));
     }
 
@@ -685,10 +700,10 @@ proptest! {
             // An `apply` from there is refused, unless that store names the fleet's version.
             let (place, agreed) = nodes[node].clone();
             let seen = match is_foreign {
-                true => Sighting { now: Resolved { in_store: 99, model: model(7) }, before: None, has: None },
+                true => Sighting { now: Resolved { in_store: 99, model: model(7) }, before: None, has_had: None },
                 false => {
                     let now = Resolved { in_store: place as u64, model: model(moves[place]) };
-                    Sighting { now, before: agreed, has: Some(followed.clone()) }
+                    Sighting { now, before: agreed, has_had: Some(followed.clone()) }
                 }
             };
             let (is_current, mut trial) = (seen.now.model == followed, record.clone());

@@ -151,11 +151,13 @@ impl List {
         true
     }
 
-    /// From a copy that has lain in the state folder, and lost. An earlier copy of this list has none. Returns whether it had any.
+    /// From a copy that has lost. An earlier copy of this list has none. Returns whether it had any.
     pub fn take_later_commands(&mut self, other: &Self) -> bool {
         let is_later =
             |(digest, (at, name)): &(&Digest, &(Time, Option<String>))| match self.commands.get(digest) {
-                Some(own) => own.0 < *at && (name.is_some() || self.began == other.began),
+                Some(own) if self.began == other.began => own.0 < *at,
+                Some(own) if name.is_some() => own.0 < other.order_for(**digest).unwrap_or(*at),
+                Some(own) => own.0 < *at && other.unpinned_here.get(digest) == Some(at),
                 None => name.is_some() && *at >= self.unpins_from,
             };
         let later = Vec::from_iter(other.commands.iter().filter(is_later));
@@ -187,10 +189,11 @@ impl List {
         let given = self.given.filter(|it| Some(it.0) == meanwhile.began).map_or(0, |it| it.1);
         for (&digest, (at, name)) in meanwhile.commands.iter().filter(|it| it.1.0 > given) {
             let ended = self.commands.get(&digest).filter(|it| it.1.is_none()).map(|it| it.0);
+            // A list that was begun first is a backup.
+            let date = meanwhile.order_for(digest).or(meanwhile.was_begun_before(self).then_some(*at));
             match name.clone() {
-                // If the dates mislead, the true state has yet to obey that order.
-                Some(_)
-                    if meanwhile.order_for(digest).zip(ended).is_some_and(|(order, end)| order <= end) => {}
+                // If an order's date misleads, the true state has yet to obey it.
+                Some(_) if date.zip(ended).is_some_and(|(date, end)| date <= end) => {}
                 Some(name) if declared.contains(&digest) => {
                     self.pin_as_declared(digest, name, meanwhile.clock)
                 }

@@ -108,6 +108,11 @@ impl View {
         }
     }
 
+    /// One that was begun after ours is from before a late mount, or else ours is a backup from before a rebuild.
+    fn take_spare(&mut self, found: List) {
+        if self.list.was_begun_before(&found) { self.take_up(found) } else { self.take_if_newer(found) }
+    }
+
     fn take_if_newer(&mut self, found: List) {
         let mut own = std::mem::take(&mut self.list);
         // What was imported alone is no list yet.
@@ -306,7 +311,7 @@ impl Pins {
             Ok(())
         });
         if is_ours || owner.is_err() {
-            self.spares.read(written.clone()).into_iter().for_each(|it| self.view.lock().take_if_newer(it));
+            self.spares.read(written.clone()).into_iter().for_each(|it| self.view.lock().take_spare(it));
         }
         // Before any failure below, so that these pins hold meanwhile.
         let migrated = self.migrate(&here, &mut stored);

@@ -263,6 +263,45 @@ fn a_late_mount_brings_back_no_pin_whose_end_the_registry_has_missed() -> Result
     wait_until("it is not listed as pinned", || !is_pinned(&host, &model))
 }
 
+/// Whether it has the pin that was ended after the rebuild, and the one that was given.
+fn restored_from_before_a_rebuild(flags: &[&str]) -> Result<[bool; 2]> {
+    let host = Host::new()?;
+    let ([ended, later], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.agent(flags)?);
+    host.load(&ended).and_then(|_| host.must(&["pin", &ended]))?;
+    host.power_off(agent)
+        .and_then(|()| host.shell("rm -rf disk home/socket.state && mv home/state backup"))?;
+    let agent = host.agent(flags)?;
+    [&ended, &later].into_iter().try_for_each(|it| host.load(it).map(drop))?;
+    host.must(&["pin", &later]).and_then(|_| host.must(&["unpin", &ended]))?;
+    host.power_off(agent).and_then(|()| host.shell("rm -r home/state && mv backup home/state"))?;
+    let _agent = host.agent(flags)?;
+    host.must(&["status"]).map(|_| [&ended, &later].map(|it| is_pinned(&host, it)))
+}
+
+#[test]
+fn a_backup_from_before_a_rebuild_undoes_no_later_command() -> Result<()> {
+    for flags in [&[STATE][..], &[STATE, "--disk-dir=disk", "--disk-size=64MB"]] {
+        assert_eq!(restored_from_before_a_rebuild(flags)?, [false, true], "{flags:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pin_from_before_a_node_had_a_registry_outlasts_the_loss_of_all_its_folders() -> Result<()> {
+    let host = Host::new()?;
+    host.shell(
+        "mkdir home/registry && head -c 32 /dev/urandom | base64 > home/secret && chmod 600 home/secret",
+    )?;
+    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[STATE])?);
+    host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+    let agent = host.power_off(agent).and_then(|()| host.agent(&MEMBER))?;
+    wait_until("it is copied", || host.shell("grep -qrs local/ home/registry/record").is_ok())?;
+    host.power_off(agent).and_then(|()| host.shell("rm -rf home/socket.state home/state"))?;
+    let _agent = host.agent(&MEMBER)?;
+    wait_until("it is back", || is_pinned(&host, &model))
+}
+
 #[test]
 fn a_second_late_mount_brings_back_no_pin_from_the_first() -> Result<()> {
     let host = Host::new()?;
