@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** The plan added what coding had saved to the disk's cap, so the two seemed to fit. Most of that was saved on copies that had to go.
 
-**Fix.** For pins, only the savings of pinned copies count.
+**Fix.** For pins, only the savings of pinned copies count. [D500](D500-pin-gives-way-for-nothing.md) has replaced that rule.
 
 **Test.** `a_pin_gives_way_on_disk_whatever_coding_has_saved_on_copies_that_will_go`.

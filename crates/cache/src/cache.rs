@@ -165,12 +165,12 @@ impl Cache {
         self.ledger().ranking = Ranking::new(highest_first.into_iter().map(Into::into));
     }
 
-    /// By how much the whole copies on disk are smaller for being coded.
-    pub fn bytes_saved_on_disk(&self, counts: impl Fn(Digest) -> bool) -> u64 {
+    /// By how much the version's copy on disk is smaller for being coded, if it is whole.
+    pub fn bytes_saved_on_disk(&self, digest: Digest) -> u64 {
         let ledger = self.ledger();
         let whole =
-            ledger.entries().filter(|(it, entry)| entry.replica.is_complete() && counts(it.model.digest));
-        whole.map(|(_, entry)| (entry.replica.layout.space - entry.charge)[Tier::Disk]).sum()
+            ledger.versions.get(&digest).and_then(|it| it.on_disk()).filter(|it| it.replica.is_complete());
+        whole.map_or(0, |entry| (entry.replica.layout.space - entry.charge)[Tier::Disk])
     }
 
     /// A rollout still counts on the version's copy on disk. Say so at least every few minutes.

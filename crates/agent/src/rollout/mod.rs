@@ -328,6 +328,7 @@ impl Rollouts {
             ours.iter().map(|it| (&it.rollout, &it.state)),
             || self.cache.manage().versions(),
             |version, part, place| self.cache.holds(version, part, place),
+            |version| self.cache.bytes_saved_on_disk(version),
         )
     }
 
@@ -337,10 +338,7 @@ impl Rollouts {
             match usage.tier {
                 Tier::Accel => caps.accel_bytes = usage.cap_bytes,
                 Tier::Ram => caps.ram_bytes = usage.cap_bytes,
-                // Coded copies take less than their size, which is as good as a larger cap.
-                Tier::Disk => {
-                    caps.disk_bytes = usage.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk(|_| true))
-                }
+                Tier::Disk => caps.disk_bytes = usage.cap_bytes,
             }
         }
         caps

@@ -56,24 +56,21 @@ impl Rollouts {
             // A pin that only an earlier declaration has asked for is about to be released.
             let mut pins = self.cache.manage().operators_pins();
             // Only the pins go by the disk's real room. It changes, so no rollout is refused for it.
-            let (short_disk, cap_bytes) =
-                (self.cache.manage().short_disk(), self.cache.manage().capacity().caps);
-            let cap_bytes = short_disk.as_ref().map_or(cap_bytes[Tier::Disk as usize], |it| it.cap_bytes);
-            // What coding has saved on any other copy goes with that copy.
-            let stays = |digest| {
-                pins.contains(&digest)
-                    || declared.iter().any(|it| it.rollout.pin && it.rollout.model.digest == digest)
-            };
-            caps.disk_bytes = cap_bytes.saturating_add(self.cache.bytes_saved_on_disk(stays));
+            let short_disk = self.cache.manage().short_disk();
+            caps.disk_bytes = short_disk.as_ref().map_or(caps.disk_bytes, |it| it.cap_bytes);
             declared.iter().for_each(|it| _ = pins.remove(&it.rollout.model.digest));
             let copies = self.cache.manage().versions().into_iter();
-            for (tier, bytes) in copies.filter(|it| pins.contains(&it.model.digest)).flat_map(|it| it.tiers) {
-                let cap = match tier {
-                    Tier::Accel => &mut caps.accel_bytes,
-                    Tier::Ram => &mut caps.ram_bytes,
-                    Tier::Disk => &mut caps.disk_bytes,
-                };
-                *cap = cap.saturating_sub(bytes);
+            for copy in copies.filter(|it| pins.contains(&it.model.digest)) {
+                for (tier, bytes) in copy.tiers {
+                    let (cap, saved) = match tier {
+                        Tier::Accel => (&mut caps.accel_bytes, 0),
+                        Tier::Ram => (&mut caps.ram_bytes, 0),
+                        Tier::Disk => {
+                            (&mut caps.disk_bytes, self.cache.bytes_saved_on_disk(copy.model.digest))
+                        }
+                    };
+                    *cap = cap.saturating_sub(bytes.saturating_sub(saved));
+                }
             }
             let granules = self.cache.manage().capacity().granules;
             // One that is to be pinned would be staged again, and so would one that the disk had no room for.

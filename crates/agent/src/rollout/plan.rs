@@ -21,7 +21,7 @@ const MAX_STAGING: usize = 128;
 pub struct Want<'a> {
     pub digest: Digest,
     pub tier: Option<Tier>,
-    /// Zero until its manifest has come.
+    /// As its tier stores it. Zero until its manifest has come.
     pub total_bytes: u64,
     /// Once its manifest has come.
     pub chunks: Option<(&'a Manifest, &'a ChunkSet)>,

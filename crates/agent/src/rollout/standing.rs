@@ -31,6 +31,8 @@ pub struct Standing<'a> {
     part_is_in: Vec<Placement>,
     /// No one copy has it all in the accelerator, though the bytes of several may add up to that.
     lacks_in_accel: bool,
+    /// By coding, on the whole version.
+    saved_on_disk: u64,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +93,7 @@ impl<'a> Standing<'a> {
         rollouts: impl Iterator<Item = (&'a Rollout, &'a Mutex<State>)>,
         list: impl FnOnce() -> Vec<VersionStatus>,
         holds: impl Fn(Digest, &Part, Placement) -> bool,
+        saved_on_disk: impl Fn(Digest) -> u64,
     ) -> Vec<Self> {
         let states = Vec::from_iter(rollouts.map(|(rollout, state)| (rollout, state.lock().clone())));
         // Listing looks at every lease, so a node with no rollout is spared it.
@@ -110,7 +113,8 @@ impl<'a> Standing<'a> {
                 .part
                 .iter()
                 .any(|(_, it)| !holds(rollout.model.digest, it, Placement::Only(Tier::Accel)));
-            Self { rollout, state, copy: copy_of(rollout), part_is_in, lacks_in_accel }
+            let saved_on_disk = saved_on_disk(rollout.model.digest);
+            Self { rollout, state, copy: copy_of(rollout), part_is_in, lacks_in_accel, saved_on_disk }
         };
         states.into_iter().map(standing).collect()
     }
@@ -167,7 +171,12 @@ impl<'a> Standing<'a> {
     /// What its pin holds beside that: a pin keeps the version in every tier where it is.
     pub fn pinned_wants(&self) -> impl Iterator<Item = Want<'_>> {
         let tiers = self.copy.iter().filter(|_| self.rollout.pin).flat_map(|it| &it.tiers);
-        tiers.map(|it| Want { tier: Some(it.0), is_whole: true, ..self.want() })
+        tiers.map(|it| Want {
+            tier: Some(it.0),
+            total_bytes: self.bytes_in(Some(it.0)),
+            is_whole: true,
+            ..self.want()
+        })
     }
 
     pub fn want(&self) -> Want<'_> {
@@ -182,12 +191,20 @@ impl<'a> Standing<'a> {
             digest: self.rollout.model.digest,
             // One that has moved up takes no room in RAM.
             tier: self.rollout.tier.filter(|&tier| tier != Tier::Ram || !self.is_all_in(Tier::Accel)),
-            total_bytes: self.state.part.as_ref().map_or(0, |it| it.1.bytes()),
+            total_bytes: self.bytes_in(self.rollout.tier),
             chunks: self.state.part.as_ref().map(|(manifest, part)| (&**manifest, part.chunks())),
             is_whole: self.is_whole(),
             is_loading: self.copy.as_ref().is_some_and(is_loading),
             attempt,
         }
+    }
+
+    /// What coding saves counts for this copy alone, since it goes with it. A part has its share of that.
+    fn bytes_in(&self, tier: Option<Tier>) -> u64 {
+        let Some((manifest, part)) = &self.state.part else { return 0 };
+        let saved = if tier == Some(Tier::Disk) { u128::from(self.saved_on_disk) } else { 0 };
+        let share = saved * u128::from(part.bytes()) / u128::from(manifest.total_bytes().max(1));
+        part.bytes().saturating_sub(share as u64)
     }
 
     /// Whether it evicts nothing, whichever tier the cache chooses: each is empty, or has room for all the rest.
@@ -241,7 +258,7 @@ fn a_load_that_ends_just_after_the_listing_does_not_seem_evicted() {
         Vec::new()
     };
     assert_eq!(
-        Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false)[0].want().attempt,
+        Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false, |_| 0)[0].want().attempt,
         Attempt::Unfinished
     );
 }
@@ -261,7 +278,7 @@ fn two_partial_copies_in_the_accelerator_are_no_staged_version() {
     let (rollout, list) =
         (serde_json::from_value(rollout).unwrap(), || serde_json::from_value(copy).unwrap());
     assert!(
-        !Standing::of([(&rollout, &state)].into_iter(), list, |_, _, it| it == Placement::Memory)[0]
+        !Standing::of([(&rollout, &state)].into_iter(), list, |_, _, it| it == Placement::Memory, |_| 0)[0]
             .is_whole()
     );
 }

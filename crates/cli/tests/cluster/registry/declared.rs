@@ -365,6 +365,25 @@ fn a_pin_gives_way_on_disk_whatever_coding_has_saved_on_copies_that_will_go() ->
 }
 
 #[test]
+fn a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 9_000_000, disk: 10_000_000 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [high, large, low] = [("a", 4, Data::Bf16), ("b", 8, Data::Random), ("c", 7, Data::Bf16)]
+        .map(|(name, mb, data)| cluster.publish(name, Shape { data, ..Shape::of(mb * 1_000_000) }).unwrap());
+    for model in [&low, &high] {
+        printed(&cluster, 0, &["prefetch", &model.reference, "--tier=disk"])?;
+    }
+    let on_disk = format!("[[models]]\nmodel = '{}'\ntier = 'disk'\n", large.reference);
+    let (code, said) =
+        apply(&cluster, &format!("{}tier = 'disk'\n{on_disk}{}", pinned(&[&high]), pinned(&[&low])))?;
+    wait_until("both are pinned", || {
+        [&high, &low].iter().all(|it| cached(&cluster, 0, it)["pinned"] == true)
+    })?;
+    assert!(code != 0 && said.contains("it does not fit beside a@"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_tags_move_costs_no_other_model_its_pin() -> Result<()> {
     // The old pin is released in a race with the new version's plan, which one node in several loses.
     let tiers = Tiers { accel: 0, ram: 5_900_000, disk: 20_000_000 };
