@@ -15,4 +15,4 @@ Since [D7](D7-load-waits-for-its-own-version.md) the load is refused at once, an
 so a server that uses the pin with no lease would have lost them. Hard links would keep both copies whole, but the ledger cannot charge one file to two copies. That was not built.
 
 **Test.** `crates/cache/src/tests/rising.rs::a_pinned_version_rises_too` is expected to fail.
-So is the simulator's crowded seed 392, since loads [pass each other](../passing.md). There the pinned copy is still loading, and has one file in the accelerator, which leaves no room for a second copy.
+The simulator's crowded seed 392 was once put down to this bug. Its cause was [D501](D501-passer-spreads-what-another-awaits.md).

@@ -149,7 +149,11 @@ impl<'l, M: TierBackend> Obstacles<'l, M> {
         let (mut earlier, mut cases) = (Vec::<(&Item, Space)>::new(), 0..MOST_CASES);
         ahead.iter().enumerate().any(|(turn, demand)| {
             let needs = demand.needs(self.ledger, &self.plan);
-            let unshared = taken.iter().filter(|(item, _)| !demand.items.contains(item));
+            // A copy of its own version is of use to it only if all of that lies in its tiers.
+            let is_shared = |&&(item, space): &&(&Item, Space)| {
+                demand.items.contains(item) && in_tiers(space, demand.placement) == space
+            };
+            let unshared = taken.iter().filter(|it| !is_shared(it));
             let taken = in_tiers(unshared.map(|it| it.1).sum(), demand.placement);
             let is_same = |it: &&Demand| (&it.items, it.placement) == (&demand.items, demand.placement);
             let is_delayed = taken != Space::default()

@@ -42,6 +42,18 @@ async fn a_load_that_fits_in_the_accelerator_passes_one_that_waits_for_ram() {
     assert_eq!(late.tiers(&cache), [Accel]);
 }
 
+#[tokio::test]
+async fn a_load_does_not_spread_its_version_over_the_room_of_one_that_wants_it_in_the_accelerator() {
+    let node = Node::new([20 * CHUNK as u64, 12 * CHUNK as u64, 0]);
+    let (cache, held, model) = (node.open(), Model::sized("held", &[9 * CHUNK]), Model::new("a"));
+    let reader = held.load_in(&cache, ACCEL).await;
+    let (admission, _) = queue(&cache, model.request(ACCEL)).await;
+    let passer = cache.admit(hurried(&model), |_| {}).await;
+    assert!(matches!(passer, Err(AdmitError::WouldWait(WaitingFor::Turn { .. }))));
+    drop(reader);
+    model.finish(admission.await.unwrap()).await;
+}
+
 /// Why it waits at that time, or `None` if it does not.
 fn poll(cache: &Cache, ticket: &mut Ticket, seconds: u64) -> Option<WaitingFor> {
     let decision = ticket.poll(&mut cache.ledger(), Duration::from_secs(seconds), |_, _| false);

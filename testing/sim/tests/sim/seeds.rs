@@ -47,15 +47,6 @@ mod a_thousand_random_fleets_keep_the_promises {
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
         let mut failures = family.failing_seeds(seeds);
-        // It asks for the accelerator beside a pinned copy that is spread.
-        let is_l14c = |it: &mut String| {
-            matches!(family, Family::Crowded)
-                && it.starts_with("seed 392:")
-                && it.contains("what its own pin keeps")
-        };
-        for failure in failures.extract_if(.., is_l14c) {
-            chainload_abilities::known_bug("L14c", "of accel", || panic!("{failure}"));
-        }
         // Its coordinator's uplink drops to a tenth, and calls time out in the queue.
         let is_r7 = |it: &mut String| {
             matches!(family, Family::Aged)
