@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** No cap is raised. A copy on disk counts with the size that it has there, in the plan of pins and in that of rollouts. The second model is now told that it does not fit beside the first, where it used to wait.
 
-**Test.** `a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it`. The checker's stretch then held three times, once with the seed that had shown it.
+**Test.** `a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it`. The checker's stretch has not shown it since.
 
 **Cost.** A part of a whole coded copy is taken to have its share of the saving, which is not exact if the files compress unevenly.
