@@ -7,7 +7,7 @@ use chainload_cache::Cache;
 use chainload_client::status::Member;
 use chainload_model::Digest;
 use chainload_registry::{Backend, Peer, Registry, RegistryConfig, RegistryError};
-use chainload_relay::Relay;
+use chainload_relay::{Relay, RelayConfig};
 use chainload_store::Store;
 use chainload_wire::Dialer;
 use tracing::warn;
@@ -89,7 +89,7 @@ impl Agent {
         let (me, security) = (Member { node, domain, addr, labels: config.labels.clone() }, &config.security);
         let relay = Relay::start(
             addr,
-            config.relay.clone(),
+            RelayConfig { card: crate::interfaces::card_with(addr.ip()), ..config.relay.clone() },
             listener,
             dialer.clone(),
             cache.clone(),

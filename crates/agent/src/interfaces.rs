@@ -46,6 +46,13 @@ pub fn addresses_that_lead_out() -> Vec<(IpAddr, String)> {
     found.into_iter().map(|it| (it.ip(), it.name)).collect()
 }
 
+/// The name of the interface that has this address, unless that is loopback, which every agent of the machine shares.
+pub fn card_with(ip: IpAddr) -> Option<String> {
+    let label = all().into_iter().find(|it| it.ip() == ip)?.name;
+    // An alias, such as `eth0:1`, has no counters of its own.
+    label.split(':').next().filter(|&name| name != "lo").map(str::to_owned)
+}
+
 /// One of the machine's addresses.
 #[derive(Clone, Copy)]
 pub struct Own {

@@ -27,7 +27,7 @@ mod transfer;
 pub use chainload_schedule::{Budget, Demand, Readers};
 pub use directory::{Directory, Level};
 pub use event::{Action, Config, Event, Failure, Inventory, Note, Outcome, Reason, Request};
-pub use health::{Health, Meter, PeakRates, Sample, Traffic, Trouble};
+pub use health::{Health, Meter, PeakRates, Sample, Traffic, Trouble, Way};
 pub use index::Index;
 pub use mates::Mates;
 pub use node::Node;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Addr, Budget, Config, Directory, Event, Inventory, Meter, Node, Outcome, Time, Want,
+    Action, Addr, Budget, Config, Directory, Event, Inventory, Meter, Node, Outcome, Time, Want, Way,
 };
 use chainload_model::{Digest, FileEntry, Manifest};
 
@@ -36,7 +36,7 @@ fn load(peak: u64, mut path: impl FnMut(Time) -> Time) -> (Time, usize) {
         now += Node::TICK;
         assert!(now < LIMIT * 20, "the load does not even end");
         for (_, source, chunk) in due.extract_if(.., |(at, ..)| *at <= now) {
-            meter.end_fetch(CHUNK_BYTES, true, true, now);
+            meter.end_fetch(CHUNK_BYTES, Way::Far, true, now);
             node.handle(now, Event::Fetched(source, chunk, Outcome::Landed));
             landed += 1;
         }
@@ -45,7 +45,7 @@ fn load(peak: u64, mut path: impl FnMut(Time) -> Time) -> (Time, usize) {
         node.handle(now, Event::Tick);
         while let Some(action) = node.poll_action() {
             if let Action::Fetch(source, chunk) = action {
-                meter.begin_fetch(CHUNK_BYTES, true, now);
+                meter.begin_fetch(CHUNK_BYTES, Way::Far, now);
                 due.push((path(now), source, chunk));
             }
         }

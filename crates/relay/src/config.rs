@@ -17,6 +17,8 @@ pub struct RelayConfig {
     pub cross_domain: bool,
     /// The devices that carry chunks by RDMA. With none, it is off.
     pub rdma: Vec<String>,
+    /// The network interface by which peers reach this agent, unless that is loopback or unknown.
+    pub card: Option<String>,
 }
 
 impl RelayConfig {

@@ -69,7 +69,7 @@ impl Relay {
         store: Store,
         view: watch::Receiver<Option<View>>,
     ) -> Self {
-        let traffic = Arc::new(NodeTraffic::new(config.max_send_rate, cache.clone()));
+        let traffic = Arc::new(NodeTraffic::new(config.max_send_rate, config.card.clone(), cache.clone()));
         let caller = Arc::new(Caller::new(me, dialer, traffic.counters.clone()));
         let (codings, table) =
             (Arc::new(Codings::new(config.coding, cache.buffers().clone())), Arc::<Table>::default());

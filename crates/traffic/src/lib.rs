@@ -22,10 +22,10 @@ pub struct NodeTraffic {
 }
 
 impl NodeTraffic {
-    /// `send_cap` is in bytes a second.
-    pub fn new(send_cap: Option<u64>, cache: Cache) -> Self {
+    /// `send_cap` is in bytes a second. `card` names the network interface that peers use.
+    pub fn new(send_cap: Option<u64>, card: Option<String>, cache: Cache) -> Self {
         let counters = Arc::<Counters>::default();
         let background = Background::new(cache, counters.clone()).into();
-        Self { counters, link: Link::new(send_cap), background, departure: Departure::default() }
+        Self { counters, link: Link::new(send_cap, card), background, departure: Departure::default() }
     }
 }

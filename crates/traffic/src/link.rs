@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_chain::{Index, Meter, Node, Traffic};
+use chainload_chain::{Index, Meter, Node, Traffic, Way};
 use chainload_model::{ChunkSet, Digest};
 use parking_lot::Mutex;
 
@@ -22,6 +22,7 @@ const MAX_REMEMBERED: usize = 4096;
 pub struct Link {
     meter: Mutex<Meter>,
     epoch: Instant,
+    card: Option<String>,
     /// Bytes that fetches have brought in, whether or not their chunks are whole yet.
     pub arrived: Arc<AtomicU64>,
     /// Those of the reads that we are making for others.
@@ -31,22 +32,33 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(send_cap: Option<u64>) -> Self {
+    pub fn new(send_cap: Option<u64>, card: Option<String>) -> Self {
         Self {
             meter: Meter::new(send_cap).into(),
             epoch: Instant::now(),
+            card,
             arrived: Arc::default(),
             lending: AtomicU64::default(),
             spent: Mutex::default(),
         }
     }
 
-    pub fn begin_fetch(&self, bytes: u32, is_far: bool) {
-        self.meter.lock().begin_fetch(bytes, is_far, self.epoch.elapsed());
+    pub fn begin_fetch(&self, bytes: u32, way: Way) {
+        let mut meter = self.meter.lock();
+        self.note_card(&mut meter, true);
+        meter.begin_fetch(bytes, way, self.epoch.elapsed());
     }
 
-    pub fn end_fetch(&self, bytes: u32, is_far: bool, has_landed: bool) {
-        self.meter.lock().end_fetch(bytes, is_far, has_landed, self.epoch.elapsed());
+    fn note_card(&self, meter: &mut Meter, is_beginning: bool) {
+        if let Some(card) = &self.card {
+            // `/sys` shows the network of whoever mounted it, which need not be ours.
+            let total = || received_bytes(&std::fs::read_to_string("/proc/net/dev").ok()?, card);
+            meter.note_card(total, is_beginning, self.epoch.elapsed());
+        }
+    }
+
+    pub fn end_fetch(&self, bytes: u32, way: Way, has_landed: bool) {
+        self.meter.lock().end_fetch(bytes, way, has_landed, self.epoch.elapsed());
     }
 
     pub fn serve(&self, version: Digest, to: SocketAddr, bytes: u32) {
@@ -111,8 +123,23 @@ impl Link {
         let wire = counters.get(Count::WireReceivedBytes) + counters.get(Count::WireSentBytes);
         meter.note_totals(raw, wire);
         meter.note_arrived(self.arrived.load(Relaxed), self.epoch.elapsed());
+        self.note_card(&mut meter, false);
         meter.note_lending(self.lending.load(Relaxed), self.epoch.elapsed());
         meter.note_cpu(|| [chainload_hop::time_awake(), chainload_hop::time_queued()], self.epoch.elapsed());
         node.consult(&mut meter, version, self.epoch.elapsed())
     }
+}
+
+fn received_bytes(table: &str, card: &str) -> Option<u64> {
+    let counts = table.lines().find_map(|line| line.trim_start().strip_prefix(card)?.strip_prefix(':'))?;
+    counts.split_whitespace().next()?.parse().ok()
+}
+
+#[test]
+fn a_cards_counter_is_found_by_its_whole_name() {
+    let table = " face |bytes packets\neth0.7: 5 1\n  eth0:123456789 2\n";
+    assert_eq!(
+        ["eth0", "eth0.7", "eth"].map(|it| received_bytes(table, it)),
+        [Some(123_456_789), Some(5), None]
+    );
 }

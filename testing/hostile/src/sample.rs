@@ -37,6 +37,7 @@ pub fn relay_config() -> RelayConfig {
         coding: true,
         cross_domain: true,
         rdma: Vec::new(),
+        card: None,
     }
 }
 

@@ -50,15 +50,16 @@ impl LinkRates {
     pub fn handle_fetch(&self, rate: u64, peak: u64) {
         let file = self.file.clone();
         if (self.best_fetch.fetch_max(rate, Relaxed) < rate) | (self.peak.fetch_max(peak, Relaxed) < peak) {
-            let text = format!("{} {peak}", self.best_fetch());
+            let text = format!("{} 0 {peak}", self.best_fetch());
             let private = fs::File::options().write(true).create(true).truncate(true).mode(PRIVATE).clone();
             detached(move || _ = private.open(file).and_then(|mut file| file.write_all(text.as_bytes())));
         }
     }
 }
 
+/// The second number is the peak of 0.4.0, which storage may have set without crossing the link.
 fn parse(text: &str) -> [u64; 2] {
-    [0, 1].map(|place| text.split(' ').nth(place).and_then(|rate| rate.parse().ok()).unwrap_or(0))
+    [0, 2].map(|place| text.split(' ').nth(place).and_then(|rate| rate.parse().ok()).unwrap_or(0))
 }
 
 /// The state folder may be on a disk that hangs.
@@ -95,6 +96,6 @@ mod tests {
 
     #[test]
     fn a_file_with_no_peak_rate_still_gives_the_best_fetch() {
-        assert_eq!(["7", "7 9", ""].map(parse), [[7, 0], [7, 9], [0, 0]]);
+        assert_eq!(["7", "7 9", "7 0 9", ""].map(parse), [[7, 0], [7, 0], [7, 9], [0, 0]]);
     }
 }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use chainload_model::Digest;
 
-use super::{FALLEN, PeakRates, Rate, SLOW, Speed, TRICKLE, Traffic, first_byte::FirstByte, inflow::Inflow};
+use super::{
+    FALLEN, PeakRates, Rate, SLOW, Speed, TRICKLE, Traffic, card::Card, first_byte::FirstByte, inflow::Inflow,
+};
 use crate::{
-    Addr, Sample, Time, WINDOW_SLACK as SLACK,
+    Addr, Sample, Source, Time, WINDOW_SLACK as SLACK,
     timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, STALL},
 };
 
@@ -21,11 +23,33 @@ const SHORT_OF_CPU: f64 = 0.25;
 /// It has CPU to spare once it has wanted one for less than that, in so many samples in a row. A pause makes one.
 const CALM_SAMPLES: u32 = 3;
 
+/// Where a fetch comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    /// A peer in our domain.
+    Near,
+    /// A lender, or a peer in another domain.
+    Far,
+    Storage,
+}
+
+impl Way {
+    pub fn of(source: Source, is_mate: impl FnOnce(Addr) -> bool) -> Self {
+        match source {
+            Source::Storage => Self::Storage,
+            Source::Peer(peer) if is_mate(peer) => Self::Near,
+            _ => Self::Far,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Meter {
     /// In bytes on the wire, so that it holds whether or not the next version can be coded.
     pub peaks: PeakRates,
     gain: Gain,
+    /// Without one, as on loopback, every fetch is taken to cross the link.
+    card: Option<Card>,
     /// An operator's limit on sending, in bytes a second.
     send_cap: Option<f64>,
     inward: Speed,
@@ -89,8 +113,7 @@ impl Meter {
         Self { send_cap: send_cap.map(|cap| cap as f64), ..Self::default() }
     }
 
-    /// `is_far` for storage, a lender, or a peer in another domain.
-    pub fn begin_fetch(&mut self, bytes: u32, is_far: bool, now: Time) {
+    pub fn begin_fetch(&mut self, bytes: u32, way: Way, now: Time) {
         // The next fetch follows the last after a moment.
         if self.idle_since.take().is_some_and(|since| since + SLACK < now) {
             self.inflow.clear();
@@ -99,23 +122,42 @@ impl Meter {
             self.first_byte.handle_asked(now < self.sent_by, now);
         }
         self.inward.begin(bytes, now);
-        if is_far {
+        if way != Way::Near {
             self.from_afar.begin(bytes, now);
+        }
+        if let Some(card) = self.card.as_mut().filter(|_| way != Way::Storage) {
+            card.begin_from_peer(bytes, now);
         }
     }
 
-    pub fn end_fetch(&mut self, bytes: u32, is_far: bool, has_landed: bool, now: Time) {
+    pub fn end_fetch(&mut self, bytes: u32, way: Way, has_landed: bool, now: Time) {
         self.inward.end(bytes, has_landed, now);
         self.first_byte.handle_ended(has_landed, now);
         self.idle_since = (self.inward.in_flight() == 0).then_some(now);
-        if is_far {
+        if way != Way::Near {
             self.from_afar.end(bytes, has_landed, now);
         }
+        let memory = self.memory(now);
+        let card = self.card.as_mut().filter(|_| way != Way::Storage);
+        let from_peers = card.map_or(0.0, |card| card.end_from_peer(bytes, has_landed, memory, now));
         if has_landed {
-            self.received.add(bytes, self.memory(now), now);
+            self.received.add(bytes, memory, now);
             // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
-            let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
-            self.raise_peaks(sustained, self.from_afar.get(now).min(sustained));
+            let sustained = self.inward.get(now).min(self.received.get(memory, now));
+            let rates = self.on_the_wire([sustained, self.from_afar.get(now).min(sustained)]);
+            let [from_peers] = self.on_the_wire([from_peers]);
+            self.card.iter_mut().for_each(|card| card.claim(rates));
+            self.raise_peaks(rates.map(|rate| if self.card.is_some() { rate.min(from_peers) } else { rate }));
+        }
+    }
+
+    /// `total` gives all the bytes that the card which peers use has received. If that card is known, this is due before
+    /// each fetch begins, and before each reading.
+    pub fn note_card(&mut self, total: impl FnOnce() -> Option<u64>, is_beginning: bool, now: Time) {
+        let card = self.card.get_or_insert_default();
+        if is_beginning || self.inward.in_flight() > 0 || card.has_claim() {
+            let rates = card.confirm(total, now);
+            self.raise_peaks(rates);
         }
     }
 
@@ -149,7 +191,7 @@ impl Meter {
         self.sent_by = (self.sent_by.max(now) + takes(bytes.into())).min(now + most);
         self.sent.add(bytes, memory * PEAK_SPANS, now);
         let sustained = self.sent.get(memory * PEAK_SPANS, now).min(self.outward.get(now));
-        self.raise_peaks(sustained, 0.0);
+        self.raise_peaks(self.on_the_wire([sustained, 0.0]));
     }
 
     /// All the bytes of chunks that have come and gone, and what they took on the wire.
@@ -343,10 +385,15 @@ impl Meter {
         self.inward.chunk_bytes().max(self.outward.chunk_bytes())
     }
 
-    fn raise_peaks(&mut self, link: f64, uplink: f64) {
-        let Some(gain) = self.gain.value.or(self.gain.totals.is_none().then_some(1.0)) else { return };
-        self.peaks.link = self.peaks.link.max((link / gain) as u64);
-        self.peaks.uplink = self.peaks.uplink.max((uplink / gain) as u64);
+    /// Zero until we know how well the chunks are coded.
+    fn on_the_wire<const N: usize>(&self, rates: [f64; N]) -> [f64; N] {
+        let gain = self.gain.value.or(self.gain.totals.is_none().then_some(1.0));
+        rates.map(|rate| gain.map_or(0.0, |gain| rate / gain))
+    }
+
+    fn raise_peaks(&mut self, [link, uplink]: [f64; 2]) {
+        self.peaks.link = self.peaks.link.max(link as u64);
+        self.peaks.uplink = self.peaks.uplink.max(uplink as u64);
     }
 
     /// The peak rates, in bytes of the chunks that are flowing now.
@@ -369,11 +416,31 @@ mod tests {
     fn receive(meter: &mut Meter, from: u64, every: u64) -> bool {
         let starts = (from..from + 10_000).step_by(every as usize);
         starts.fold(false, |has_trickled, start| {
-            meter.begin_fetch(1000, false, ms(start));
+            meter.begin_fetch(1000, Way::Near, ms(start));
             let is_trickling = meter.read(version(), ms(start + every)).is_trickling;
-            meter.end_fetch(1000, false, true, ms(start + every));
+            meter.end_fetch(1000, Way::Near, true, ms(start + every));
             has_trickled || is_trickling
         })
+    }
+
+    /// The peak rate after a second of 1 MB/s, of which the card sees so many bytes in a thousand.
+    fn peak_after(way: Way, seen: u64) -> u64 {
+        let mut meter = Meter::default();
+        for at in 0..1000 {
+            meter.note_card(|| Some(at * seen), true, ms(at));
+            meter.begin_fetch(1000, way, ms(at));
+            meter.end_fetch(1000, way, true, ms(at + 1));
+        }
+        meter.note_card(|| Some(1000 * seen), false, ms(1100));
+        meter.peaks.link
+    }
+
+    #[test]
+    fn storage_sets_a_peak_only_if_it_crosses_the_card_and_peers_always_do() {
+        assert_eq!(peak_after(Way::Storage, 10), 0);
+        for (way, seen) in [(Way::Storage, 1050), (Way::Near, 1050), (Way::Near, 0), (Way::Far, 0)] {
+            assert!((990_000..1_010_000).contains(&peak_after(way, seen)), "{seen}");
+        }
     }
 
     #[test]

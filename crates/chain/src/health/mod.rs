@@ -1,6 +1,7 @@
 //! Telling a slow link from a failed one, and a late peer from a dead one.
 
 mod backoff;
+mod card;
 mod crawl;
 mod crowd;
 mod first_byte;
@@ -19,7 +20,7 @@ pub use backoff::Backoff;
 pub use crawl::{Complaints, Crawl, Queue};
 pub use first_byte::LATE;
 pub use liveness::Liveness;
-pub use meter::Meter;
+pub use meter::{Meter, Way};
 pub use probe::{OUTRUN, Probe};
 pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};

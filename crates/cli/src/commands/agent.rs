@@ -306,6 +306,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             coding: transfers.coding,
             cross_domain: transfers.cross_domain,
             rdma: transfers.rdma.clone(),
+            card: None,
         },
     })
 }

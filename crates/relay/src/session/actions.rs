@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use chainload_cache::SlotError;
-use chainload_chain::{Action, Event, Failure, Node, Outcome, Reason, Source};
+use chainload_chain::{Action, Event, Failure, Node, Outcome, Reason, Source, Way};
 use chainload_model::ChunkId;
 use chainload_origin::{
     lending::borrower::{self, Answer},
@@ -138,9 +138,9 @@ impl Session {
         };
         let chunk = fill.manifest().chunk(id);
         tracing::trace!(chunk = id, ?source, "asked");
-        let is_far = !matches!(source, Source::Peer(peer) if self.directory.members.contains(&peer));
-        self.context.traffic.link.begin_fetch(chunk.len, is_far);
-        self.metered.insert(id, (chunk.len, is_far));
+        let way = Way::of(source, |peer| self.directory.members.contains(&peer));
+        self.context.traffic.link.begin_fetch(chunk.len, way);
+        self.metered.insert(id, (chunk.len, way));
         let mut job = new_job(source, id, chunk, slot, self.inbox.clone());
         job.arrived = self.context.traffic.link.arrived.clone();
         if let Source::Peer(peer) = source {

@@ -44,9 +44,9 @@ impl Session {
                     handle.refusals.note(model, failure);
                 }
                 if let Event::Fetched(_, chunk, outcome) = &event
-                    && let Some((len, is_far)) = self.metered.remove(chunk)
+                    && let Some((len, way)) = self.metered.remove(chunk)
                 {
-                    self.context.traffic.link.end_fetch(len, is_far, *outcome == Outcome::Landed);
+                    self.context.traffic.link.end_fetch(len, way, *outcome == Outcome::Landed);
                 }
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Config, Directory, Event, Node, Status};
+use chainload_chain::{Config, Directory, Event, Node, Status, Way};
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_origin::Origin;
 use chainload_transport::{Transport, debts::Stopwatch};
@@ -92,7 +92,7 @@ struct Session {
     caller: Option<IpAddr>,
     pipes: HashMap<SocketAddr, Box<dyn Transport>>,
     /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
-    metered: HashMap<ChunkId, (u32, bool)>,
+    metered: HashMap<ChunkId, (u32, Way)>,
     status: TransferStatus,
 }
 

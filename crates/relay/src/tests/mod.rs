@@ -63,6 +63,7 @@ fn relay_with_store(dir: &Path, store: &Path) -> Arc<Parts> {
         coding: true,
         cross_domain: true,
         rdma: Vec::new(),
+        card: None,
     };
     let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 16 << 20 });
     let cache = Cache::open(Config { ram, ..Config::with_state_in(dir) }).unwrap();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_chain::{
     Action, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, Part, PeakRates, Source,
-    Traffic, Want,
+    Traffic, Want, Way,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -50,6 +50,7 @@ pub struct Host {
     pub bytes_from_mates: FxHashMap<HostId, u64>,
     /// The same, with the parts of chunks that are on their way or were given up.
     pub arrived_bytes: u64,
+    pub arrived_from_storage: u64,
     /// The chunks that it has begun to read from storage, less what it gave up.
     pub read_bytes: u64,
     /// When its last read landed, and its best rates of late.
@@ -321,6 +322,7 @@ impl World<'_> {
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
         self.count_arrivals(host);
+        self.note_card(host, false);
         let (lending, read_bytes) = (self.count_lending(host), self.count_read(host));
         self.hosts[host].meter.note_lending(lending, self.agenda.now);
         let agent = &mut self.hosts[host];
@@ -334,9 +336,18 @@ impl World<'_> {
         }
     }
 
-    /// Whether a fetch from there crosses the host's uplink.
-    pub(super) fn is_far(&self, host: HostId, source: Source) -> bool {
-        !matches!(source, Source::Peer(peer) if self.network.rack_of[host_of(peer)] == self.network.rack_of[host])
+    pub(super) fn way(&self, host: HostId, source: Source) -> Way {
+        Way::of(source, |peer| self.network.rack_of[host_of(peer)] == self.network.rack_of[host])
+    }
+
+    /// Only a host whose storage is apart knows its card. Any other's would show all that it fetches.
+    pub(super) fn note_card(&mut self, host: HostId, is_beginning: bool) {
+        if self.scenario.fleet.storage_is_apart {
+            self.count_arrivals(host);
+            let agent = &mut self.hosts[host];
+            let total = agent.arrived_bytes - agent.arrived_from_storage;
+            agent.meter.note_card(|| Some(total), is_beginning, self.agenda.now);
+        }
     }
 
     pub(super) fn drop_transfer(&mut self, host: HostId, model: ModelId, with_notice: bool) {

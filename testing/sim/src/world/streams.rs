@@ -95,8 +95,9 @@ impl<'a> World<'a> {
         let wait = self.scenario.fleet.bucket.filter(|_| is_read).map(|it| it.draw_wait(&mut self.rng));
         for chunk in run {
             self.check_fetch(host, model, chunk);
-            let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(host, source));
-            self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
+            let (len, way) = (self.manifests[model].chunk(chunk).len, self.way(host, source));
+            self.note_card(host, true);
+            self.hosts[host].meter.begin_fetch(len, way, self.agenda.now);
             let now = self.agenda.now;
             self.stream(number).unanswered.insert(chunk, now);
             self.hosts[host].copies[model].read_since.extend(is_read.then_some((chunk, now)));
@@ -263,7 +264,9 @@ impl<'a> World<'a> {
             let ended = self.network.due(read).min(now);
             self.hosts[from.unwrap_or(to)].read_rates.handle_read(*bytes, (*earliest, ended));
         }
-        self.hosts[to].arrived_bytes += arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
+        let rest = arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
+        self.hosts[to].arrived_bytes += rest;
+        self.hosts[to].arrived_from_storage += if source == Source::Storage { rest } else { 0 };
         if let Some(stream) = self.streams.get_mut(&number).filter(|_| arrived.is_some()) {
             stream.front_since = now;
         }
@@ -280,8 +283,8 @@ impl<'a> World<'a> {
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
                 self.hosts[to].copies[model].coming.remove(chunk);
-                let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(to, source));
-                self.hosts[to].meter.end_fetch(len, is_far, outcome == Outcome::Landed, now);
+                let (len, way) = (self.manifests[model].chunk(chunk).len, self.way(to, source));
+                self.hosts[to].meter.end_fetch(len, way, outcome == Outcome::Landed, now);
                 if let Some(cache) = &mut self.hosts[to].cache {
                     cache.close_slot(model, chunk, outcome == Outcome::Landed);
                 }
@@ -307,7 +310,7 @@ impl<'a> World<'a> {
     /// Counts what has come of the first chunk on each of the host's streams.
     pub(super) fn count_arrivals(&mut self, host: HostId) {
         let transfers = self.hosts[host].copies.iter().filter_map(|copy| copy.transfer.as_ref());
-        let mut bytes = 0;
+        let (mut bytes, mut from_storage) = (0, 0);
         for number in transfers.flat_map(|transfer| transfer.streams.values()) {
             let stream = &self.streams[number];
             let Some(flight) = stream.flying.front().filter(|_| self.is_path_open(stream)) else { continue };
@@ -319,10 +322,12 @@ impl<'a> World<'a> {
                 if is_reading { 0 } else { flight.bytes - unsent(&flight.read).max(unsent(&flight.hop)) };
             if let Some(flight) = self.streams.get_mut(number).and_then(|stream| stream.flying.front_mut()) {
                 bytes += through.saturating_sub(flight.arrived);
+                from_storage += if flight.hop.is_none() { through.saturating_sub(flight.arrived) } else { 0 };
                 flight.arrived = flight.arrived.max(through);
             }
         }
         self.hosts[host].arrived_bytes += bytes as u64;
+        self.hosts[host].arrived_from_storage += from_storage as u64;
     }
 
     /// The bytes of the reads that the host is making for others.

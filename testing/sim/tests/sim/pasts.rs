@@ -4,7 +4,7 @@ use chainload_sim::{Family, Fault, Fleet, Model, Past, Report, Scenario, Step, W
 
 use crate::{
     LOAD_ALL, for_good,
-    orders::{known_bug_in_some_round, round},
+    orders::{in_every_round, known_bug_in_some_round, round},
     play, racks,
 };
 
@@ -58,5 +58,5 @@ fn storage_on_a_quicker_network_makes_no_link_look_fallen() {
     let alone = |it: Scenario, host: usize| it.at(host as f64 * 20.0, Step::Load(Who::Host(host), host + 1));
     let scenario = (0..4).fold(scenario, alone).at(100.0, Step::Load(Who::Host(0), 0));
     let scenario = scenario.at(130.0, Step::Load(Who::All, 0));
-    known_bug_in_some_round("N408", "promise 5 broken", || drop(play(scenario.clone())));
+    in_every_round(8, || drop(play(scenario.clone())));
 }
