@@ -197,6 +197,13 @@ mod tests {
     }
 
     #[test]
+    fn some_later_domain_reads_the_tags_in_every_round() {
+        let domains = Vec::from_iter((8..20).map(|rack| readers("a", rack, 20)));
+        let unread = (0..1000).filter(|&round| domains.iter().all(|it| it[round] == 0)).count();
+        chainload_abilities::known_bug("F503", "none reads", || assert_eq!(unread, 0, "none reads"));
+    }
+
+    #[test]
     fn a_large_fleets_later_domains_seldom_do() {
         assert!((120..400).contains(&readers("a", 8, 20).iter().sum::<usize>()));
     }
