@@ -53,7 +53,7 @@ class Agent:
     def __init__(self, cluster, name, domain, flags):
         self.dir = cluster.dir / name
         self.dir.mkdir()
-        self.socket = self.dir / "socket"
+        self.socket = flags.get("socket") or self.dir / "socket"
         options = {
             "node": name,
             "domain": domain,

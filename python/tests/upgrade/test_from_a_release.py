@@ -24,8 +24,8 @@ assert found == right, list(found)
 
 
 class Node(Agent):
-    def __init__(self, cluster: Cluster, **flags: object) -> None:
-        self.binary, self.cluster, name = OLD, cluster, f"node{len(cluster.agents)}"
+    def __init__(self, cluster: Cluster, binary: str = OLD, **flags: object) -> None:
+        self.binary, self.cluster, name = binary, cluster, f"node{len(cluster.agents)}"
         disk = {"disk_dir": cluster.dir / name / "disk", "disk_size": "256MB", "state_dir": None}
         super().__init__(cluster, name, "rack", disk | {"listen": f"127.0.0.1:{free_port()}"} | flags)
         cluster.agents.append(self)
@@ -257,7 +257,10 @@ def test_the_release_refuses_a_tier_that_this_build_has_used(cluster: Cluster, t
     finish(node.read(NEW, version))
 
 
-def test_a_pack_and_a_difference_of_the_release_are_still_read(cluster: Cluster) -> None:
+def test_a_pack_and_a_difference_of_the_release_are_still_read(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("CHAINLOAD_PACKS_GUARDED", "true")
     skip_unless_release_has("publish", "--pack", "--base")
     weights = bytearray(os.urandom(8 << 20))
     weights[1::2] = b"\x3c" * (4 << 20)
@@ -297,11 +300,13 @@ def test_the_release_reads_no_stale_tag_and_its_rollback_is_noticed(cluster: Clu
 
     first = publish(cluster, "m")
     set_as_before()
+    knows_moves = (cluster.store / ".chainload/tags/m@prod@moves").exists()  # As 0.4.0 does.
     (cluster.store / "next").write_text("weights")
     in_store(cluster, NEW, "tag", second := cluster.index("next"), "prod")
-    assert (resolve(OLD), resolve(NEW)) == ((False, ""), (True, second))
+    assert resolve(NEW) == (True, second)
+    assert resolve(OLD) == ((True, second) if knows_moves else (False, ""))
     set_as_before()
-    assert resolve(NEW) == (False, "")
+    assert resolve(NEW) == ((True, first) if knows_moves and not by_hand else (False, ""))
 
 
 def test_a_rollout_goes_on_until_it_is_cancelled(cluster: Cluster, registry: dict[str, object]) -> None:
@@ -309,9 +314,9 @@ def test_a_rollout_goes_on_until_it_is_cancelled(cluster: Cluster, registry: dic
     first.order("prefetch", version)
     first.become(NEW)
     wait_until(lambda: '"staged"' in first.status())
-    first.order("evict", version)
     first.become(NEW, rebooting=True)
-    wait_until(lambda: first.has(version).get("ready"))
+    joiner = Node(cluster, NEW, **registry)
+    wait_until(lambda: all(it.has(version).get("ready") for it in [first, joiner]))
     first.order("prefetch", version, "--cancel")
     wait_until(lambda: not json.loads(first.status())["rollouts"])
 
