@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** A pack or a difference ends by restoring its version. `tag` reads the record again, and takes its move back if the version is lost. Each publish or restoring leaves a file that voids any retirement which does not list it.
 
-**Test.** `a_retirement_that_is_written_over_a_later_confirmation_is_void`, `a_tag_that_is_paused_while_its_version_is_freed_fails_and_is_not_set`, and the property test in `gc/faults.rs`.
+**Test.** `a_retirement_that_is_written_over_a_later_confirmation_is_void`, `a_tag_that_is_paused_or_killed_while_gc_runs_names_nothing_that_is_freed`, and the property test in `gc/faults.rs`.
 
 **Cost.** `tag` makes one more read, and `publish` three more listings and a write.

@@ -16,6 +16,7 @@ use crate::{
     gc::{Clock, Mark},
     layout::{OWN_FOLDER, record_path},
     location::is_note,
+    moves::announced::Announced,
     retry::retrying,
     sweep::LIFE_SECONDS,
 };
@@ -50,6 +51,8 @@ pub struct Entries {
     pub marks: BTreeSet<String>,
     /// Whether the stored record has [`Mark::Closed`].
     pub is_closed: bool,
+    /// A tag whose unfinished move may yet name it.
+    pub awaited_by: Option<Tag>,
     /// Why its record, in a directory, is not ours to read. That is no damage, since users may share a store.
     pub denial: Option<StoreError>,
     /// The stored record, if it has [`Mark::Freed`].
@@ -103,7 +106,9 @@ impl Store {
     ) -> Result<(Catalog, BTreeMap<ModelRef, Entries>), StoreError> {
         let (mut versions, mut damage) = (Vec::new(), Vec::new());
         let is_wanted = |other: &str| name.is_none_or(|name| name == other);
-        let mut labels = self.labels(is_wanted, &mut damage).await?;
+        let tag_files = self.entries("tags").await?;
+        let announced = Announced::among(&tag_files);
+        let mut labels = self.labels(&tag_files, is_wanted, &mut damage).await?;
         let mut all = BTreeMap::from_iter(labels.keys().map(|it| (it.clone(), Entries::default())));
         for entry in self.entries("versions").await? {
             let Some((name, rest)) = entry.split_once('@').filter(|it| is_wanted(it.0)) else { continue };
@@ -134,6 +139,7 @@ impl Store {
         let records = sort_out(all.keys().map(read), &mut damage).await?;
         for ((model, entries), record) in all.iter_mut().zip(records) {
             let tags = labels.remove(model).unwrap_or_default();
+            entries.awaited_by = announced.tag_of(model).cloned();
             let has = |mark: Mark, stored: &_| {
                 mark.path(model, stored).is_some_and(|it| entries.marks.contains(&it))
             };
@@ -169,11 +175,12 @@ impl Store {
 
     async fn labels(
         &self,
+        entries: &[String],
         is_wanted: impl Fn(&str) -> bool,
         damage: &mut Vec<StoreError>,
     ) -> Result<BTreeMap<ModelRef, Vec<String>>, StoreError> {
         let mut heads = BTreeMap::new();
-        for entry in self.entries("tags").await? {
+        for entry in entries {
             let [name, label, ..] = Vec::from_iter(entry.split('@'))[..] else { continue };
             let tag = format!("{name}:{label}").parse::<Tag>().ok().filter(|_| is_wanted(name));
             let Some(tag) = tag else { continue };

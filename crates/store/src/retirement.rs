@@ -38,7 +38,7 @@ impl Store {
         self.sync(&record_path(model)).await
     }
 
-    /// Due once a tag or a URL stands for the version. A `gc` that retires it after this sees that name before it frees it.
+    /// Due once a tag or a URL stands for the version, or is announced to. A `gc` that retires it after this sees that name before it frees it.
     pub(crate) async fn keep_named(&self, model: &ModelRef) -> Result<(), StoreError> {
         match self.stored_record(model).await?.retired_unix_seconds {
             Some(_) => self.restore(model).await,

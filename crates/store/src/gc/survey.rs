@@ -133,8 +133,12 @@ impl<'a> Surveyor<'a> {
         let before = mem::take(&mut self.verdicts);
         let before = BTreeMap::from_iter(before.iter().map(|it| (&it.version.model, it)));
         for Verdict { version, fate, error, hold, .. } in &mut verdicts {
-            let Entries { record: stored, is_closed, .. } = &self.entries[&version.model];
+            let Entries { record: stored, is_closed, awaited_by, .. } = &self.entries[&version.model];
             match (*fate, before.get(&version.model)) {
+                (Fate::Free, _) if let Some(tag) = awaited_by => {
+                    *fate = Fate::Wait;
+                    *hold = Some(format!("an unfinished move of {tag} may yet name it; set that tag again"));
+                }
                 (Fate::Free, Some(it))
                     if it.fate == Fate::Free && it.version.record.is_retired_as(&version.record) =>
                 {

@@ -10,6 +10,7 @@
 use parking_lot::Mutex;
 
 use super::{
+    announced::announcement,
     format::{Move, MoveId, Value},
     series::{Last, Series, unless_unreadable},
 };
@@ -35,15 +36,26 @@ impl<V: Value> Series<'_, V> {
         subject: &str,
         decide: impl Fn(&Last<V>) -> Option<V>,
     ) -> Result<Change<V>, StoreError> {
+        self.change_if(subject, decide, || async { Ok(()) }).await
+    }
+
+    /// The same, but `check` must pass between a new version's announcement and its move.
+    pub async fn change_if<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        subject: &str,
+        decide: impl Fn(&Last<V>) -> Option<V>,
+        check: impl Fn() -> F,
+    ) -> Result<Change<V>, StoreError> {
         let sent = Sent::default();
-        let outcome = self.files.contend(|| Box::pin(self.try_change(&decide, &sent))).await;
+        let outcome = self.files.contend(|| Box::pin(self.try_change(&decide, &check, &sent))).await;
         outcome.map_err(|error| error.unknown_if(!sent.lock().is_empty(), subject))
     }
 
     /// `None` if a rival was in the way.
-    async fn try_change(
+    async fn try_change<F: Future<Output = Result<(), StoreError>>>(
         &self,
         decide: &impl Fn(&Last<V>) -> Option<V>,
+        check: &impl Fn() -> F,
         sent: &Sent<V>,
     ) -> Result<Option<Change<V>>, StoreError> {
         let (files, head) = (&self.files, unless_unreadable(self.start().await)?.unwrap_or(0));
@@ -75,6 +87,15 @@ impl<V: Value> Series<'_, V> {
         let Some(value) = value.or(last.step.as_ref().map(|it| it.value.clone())) else {
             return Ok(Some(change));
         };
+        if let Some(digest) = value.version() {
+            files.write(announcement(number, digest), "\n".into()).await?;
+            if is_new {
+                check().await?;
+            } else if self.last(last.known, Some(number)).await?.number() != last.number() {
+                // A gap has been filled, so nothing may have kept that version meanwhile.
+                return Ok(None);
+            }
+        }
         let step = Move::after(last.step.as_ref().filter(|_| last.trouble.is_none()), number, value);
         let (outcome, may_land) = files.send(number, step.encode()).await;
         if is_new && may_land {

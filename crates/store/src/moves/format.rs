@@ -1,5 +1,7 @@
 //! A move's file. Numbers follow its value on lines of their own, in binary, as spaces and tabs.
 
+use chainload_model::Digest;
+
 /// A mount that remembers a file's size cannot read one that has shrunk, so a head is padded to this. A tag's all fit.
 const HEAD_BYTES: usize = 1280;
 
@@ -11,6 +13,11 @@ pub trait Value: Clone + Send + Sync {
     fn encode(&self) -> String;
 
     fn decode(text: &str) -> Result<Self, String>;
+
+    /// The version that must be [announced](super::announced) before this is written.
+    fn version(&self) -> Option<Digest> {
+        None
+    }
 }
 
 /// The earliest builds that numbered their moves wrote only the value.
@@ -115,7 +122,7 @@ pub fn hash(text: &str) -> u64 {
 proptest::proptest! {
     #[test]
     fn a_move_reads_back_and_is_its_value_to_whoever_trims_it(time: u64, follows: Option<(u32, u64)>, names in 0..3_usize) {
-        use chainload_model::{Digest, ModelRef};
+        use chainload_model::ModelRef;
         let (digest, number, unix_nanos) = (Digest::of(b""), u32::MAX.into(), Some(time));
         let follows = follows.map(|(number, hash)| MoveId { number: u64::from(number / 2), hash });
         let step = Move { number, value: Some(digest), unix_nanos, follows };

@@ -4,6 +4,7 @@
 //! ```text
 //! HEAD           has a recent move's number, and a copy of it. Readers start there, and go up.
 //! HEAD@N.taken   number N is used up. These have no gaps.
+//! HEAD@N.to-HEX  a tag's move N will name the version whose digest begins so
 //! HEAD@N         move N. Only its number's winner writes it, and may have died first.
 //! HEAD@N.fenced  when a later writer did not find move N, and so may pass over it
 //! HEAD@turn      the word of whoever last tried for a number
@@ -12,6 +13,7 @@
 //! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
 //! But a store must say what it lacks: by 404, or else in a listing.
 
+pub mod announced;
 pub mod change;
 pub mod format;
 pub mod series;

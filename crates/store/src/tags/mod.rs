@@ -36,7 +36,9 @@ impl Store {
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
         self.prepare_to_name(model).await?;
-        Pointer::of(&tag, self).point(Wish::To(Some(model.digest)), Box::pin(self.keep_named(model))).await?;
+        Pointer::of(&tag, self)
+            .point(Wish::To(Some(model.digest)), || Box::pin(self.keep_named(model)))
+            .await?;
         Ok(tag)
     }
 
@@ -65,7 +67,7 @@ impl Store {
         let model = tag.version(to);
         self.prepare_to_name(&model).await?;
         let wish = Wish::Back { from: now.number, to };
-        let change = pointer.point(wish, Box::pin(self.keep_named(&model))).await?;
+        let change = pointer.point(wish, || Box::pin(self.keep_named(&model))).await?;
         let stays = has_gone_back && change.before.is_some_and(|it| it.value == now.digest);
         if !change.is_made && !stays {
             return Err(StoreError::Contended(format!(
@@ -91,7 +93,7 @@ impl Store {
             Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
             was => Some(was?),
         };
-        let change = Pointer::of(tag, self).point(Wish::To(None), async { Ok(()) }).await?;
+        let change = Pointer::of(tag, self).point(Wish::To(None), || async { Ok(()) }).await?;
         match change.before {
             _ if !change.is_made => Err(StoreError::UnknownTag(tag.to_string())),
             _ if change.is_blind => Ok(None),

@@ -57,7 +57,7 @@ struct Setting {
 enum Cause {
     Plain,
     Back,
-    /// The moves from this number on were those of a command that failed.
+    /// The moves from this number on were those of a command that failed. Only 0.4.0 wrote these.
     Undoes(u64),
 }
 
@@ -148,12 +148,12 @@ impl<'a> Pointer<'a> {
         Ok(changes)
     }
 
-    /// Moves the tag, and then asks `confirm` whether its version is still there. After any failure the tag is where it
-    /// was, or else the error says so. Gives what the last move had named, if this has made another.
-    pub async fn point(
+    /// `keep` makes sure that the version is there, and is not retired. After any failure the tag is where it was, or else
+    /// the error says so. Gives what the last move had named, if this has made another.
+    pub async fn point<F: Future<Output = Result<(), StoreError>>>(
         mut self,
         wish: Wish,
-        confirm: impl Future<Output = Result<(), StoreError>>,
+        keep: impl Fn() -> F,
     ) -> Result<Change<Option<Digest>>, StoreError> {
         if unless_unreadable(self.series.start().await)?.is_none() {
             self.old.stop_older_gc().await?;
@@ -173,27 +173,8 @@ impl<'a> Pointer<'a> {
             Wish::Back { from, .. } if last.number() != from || last.trouble.is_some() => None,
             _ => Some(setting).filter(|_| !is_there(last)),
         };
-        let Change { is_made, before, is_blind } = self.series.change(&subject, decide).await?;
-        match confirm.await {
-            // We were held up for a whole grace period, and `gc` has freed it.
-            Err(gone @ (StoreError::UnknownVersion(_) | StoreError::Incomplete(_)))
-                if is_made && !is_blind =>
-            {
-                let undo = async {
-                    let earlier = match before {
-                        Some(Move { number, value, .. }) => {
-                            Setting { cause: Cause::Undoes(number + 1), ..value }
-                        }
-                        None => {
-                            Setting { digest: self.old.digest().await?, replaces, cause: Cause::Undoes(1) }
-                        }
-                    };
-                    self.series.change(&subject, |last| is_there(last).then_some(earlier)).await
-                };
-                return Err(Box::pin(undo).await.map_or_else(|it| it.unknown_if(true, &subject), |_| gone));
-            }
-            outcome => outcome.map_err(|it| it.unknown_if(is_made, &subject))?,
-        }
+        let Change { is_made, before, is_blind } = self.series.change_if(&subject, decide, &keep).await?;
+        keep().await.map_err(|it| it.unknown_if(is_made, &subject))?;
         self.old.stop_older_readers().await.map_err(|it| it.unknown_if(is_made, &subject))?;
         Ok(Change { is_made, is_blind, before: before.map(|it| it.map(|it| it.digest)) })
     }
@@ -237,5 +218,9 @@ impl Value for Setting {
             Some(first) => Cause::Undoes(first),
         };
         Ok(Self { digest: Value::decode(digest)?, replaces: number(replaces, 16)?, cause })
+    }
+
+    fn version(&self) -> Option<Digest> {
+        self.digest
     }
 }

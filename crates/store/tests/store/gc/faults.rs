@@ -152,6 +152,17 @@ async fn play(
     }
     world.check().await;
 
+    // A move that was announced, and never made, keeps its version until the tag is next set.
+    if let Command::Tag(step) = victim
+        && let Ok(mut files) = fs::read_dir(root.join(".chainload/tags"))
+        && files.any(|it| {
+            it.unwrap().file_name().to_string_lossy().starts_with(&format!("m@t{step}@moves@1.to-"))
+        })
+        && open(root).resolve(&format!("m:t{step}").parse().unwrap()).await.is_err()
+        && let Ok(tag) = open(root).tag(&world.models[step as usize], &format!("t{step}")).await
+    {
+        open(root).untag(&tag).await.unwrap();
+    }
     world.obey_all([Command::Gc; 2]).await;
     let Catalog { versions, damage } = open(root).versions(None).await.unwrap();
     let is_used = |digest| world.used.borrow().iter().any(|it| it.digest == digest);
@@ -239,8 +250,10 @@ fn a_deletion_that_lands_late_undoes_no_publish() {
 }
 
 #[test]
-fn a_tag_that_is_paused_while_its_version_is_freed_fails_and_is_not_set() {
-    at_each_request(&[], Command::Tag(0), Mishap::Pause, &[Command::Gc; 2]);
+fn a_tag_that_is_paused_or_killed_while_gc_runs_names_nothing_that_is_freed() {
+    for mishap in [Mishap::Pause, Mishap::Kill] {
+        at_each_request(&[], Command::Tag(0), mishap, &[Command::Gc; 2]);
+    }
 }
 
 #[test]

@@ -186,29 +186,15 @@ async fn assert_all_load(root: &Path, models: &[ModelRef]) {
     }
 }
 
-/// Whether a move has come since the last look, though `gc` had freed its version after its command had checked that.
-async fn is_new_move_late(root: &Path, seen: &mut BTreeSet<u64>) -> bool {
-    let mut is_late = false;
-    for number in 1..60 {
-        let text = fs::read_to_string(root.join(format!(".chainload/tags/m@prod@moves@{number}")));
-        let model = text.ok().and_then(|it| format!("m@{}", it.split(' ').next()?).parse().ok());
-        if let Some(model) = model.filter(|_| seen.insert(number)) {
-            is_late |= open(root).record(&model).await.is_err();
-        }
-    }
-    is_late
-}
-
 /// Lets the commands take turns, a few requests at a time. What a lookup says after it has stopped waiting is left out.
-/// Also tells whether a move was late.
 async fn race(
     random: &mut fastrand::Rng,
     draw: Draw,
     gateways: &[Gateway],
     models: &[ModelRef],
     root: &Path,
-) -> (Vec<Call>, bool) {
-    let (mut last_stall, mut moves, mut is_late) = (None, BTreeSet::from([1, 2]), false);
+) -> Vec<Call> {
+    let mut last_stall = None;
     let mut running = Vec::<(&Gateway, Command, usize, LocalBoxFuture<Answer>)>::new();
     let (mut calls, mut unused, mut lost) = (Vec::new(), gateways.iter(), Vec::<&Gateway>::new());
     for time in 0.. {
@@ -253,7 +239,6 @@ async fn race(
         }
         if gateways.len() > COMMANDS {
             assert_all_load(root, models).await;
-            is_late |= is_new_move_late(root, &mut moves).await;
         }
         last_stall = is_stalled(root).then_some(time).or(last_stall);
         if let Some(answer) = answer {
@@ -264,7 +249,7 @@ async fn race(
             drop(running.swap_remove(at));
         }
     }
-    (calls, is_late)
+    calls
 }
 
 async fn play(seed: u64, has_gc: bool) {
@@ -288,17 +273,13 @@ async fn play(seed: u64, has_gc: bool) {
     for _ in 0..count {
         gateways.push(bucket.gateway().await);
     }
-    let (mut calls, is_late) =
-        race(&mut fastrand::Rng::with_seed(seed), draw, &gateways, &models, root).await;
+    let mut calls = race(&mut fastrand::Rng::with_seed(seed), draw, &gateways, &models, root).await;
 
     // A last command always works, and whatever lands after it changes nothing.
     let step = if has_gc { STEPS - 1 } else { seed as usize % PUBLISHED_STEPS };
     if has_gc {
         if let Ok(named) = store.resolve(tag).await {
-            assert!(
-                is_late || loads(store, &named).await,
-                "seed {seed}: the tag's version is lost: {calls:#?}"
-            );
+            assert!(loads(store, &named).await, "seed {seed}: the tag's version is lost: {calls:#?}");
         }
         assert_eq!(
             carry_out(store, root, &models, Command::Upload(step)).await,
@@ -353,8 +334,7 @@ async fn play(seed: u64, has_gc: bool) {
         _ => true,
     };
     let counted = Vec::from_iter(calls.iter().filter(is_counted));
-    // B403 has a test of its own.
-    assert!(is_late || start.can_reach(&end, &counted), "seed {seed}: {calls:#?} ended in {end:?}");
+    assert!(start.can_reach(&end, &counted), "seed {seed}: {calls:#?} ended in {end:?}");
 }
 
 fn play_seeds(usual: u64, has_gc: bool) {
@@ -380,7 +360,9 @@ fn so_it_does_beside_uploads_links_restores_and_gc_and_every_kept_version_loads(
 
 /// Runs the command until it is about to write a file whose name ends so.
 async fn until_write<T>(gateway: &Gateway, ending: &'static str, work: impl Future<Output = T>) {
-    gateway.plan(Fault::Hold, move |method, url| method == hyper::Method::PUT && url.ends_with(ending));
+    gateway.plan(Fault::Hold, move |method, url| {
+        method == hyper::Method::PUT && url.replace("%40", "@").ends_with(ending)
+    });
     assert!(gateway.until_held(work).await.is_none());
 }
 
@@ -405,20 +387,87 @@ async fn an_untag_that_is_denied_the_last_move_names_no_earlier_version() {
     assert_ne!(untag.await.unwrap().as_ref(), Some(&models[0]));
 }
 
-#[tokio::test]
-async fn a_tag_that_is_held_up_for_a_whole_grace_never_names_a_freed_version() {
-    let bucket = Bucket::new();
-    let (root, gateway) = (&bucket.root(), bucket.gateway().await);
-    let (store, tag) = (&open(root), &"m:prod".parse().unwrap());
-    let (first, second) = (upload(store, "m", &files_of(0)).await, upload(store, "m", &files_of(1)).await);
-    store.tag(&first, "prod").await.unwrap();
-    let mut late = Box::pin(gateway.store.tag(&second, "prod"));
-    until_write(&gateway, "2", &mut late).await;
+/// The tag names the first of three uploads.
+async fn three_uploads(store: &Store) -> Vec<ModelRef> {
+    let mut models = Vec::new();
+    for step in 0..3 {
+        models.push(upload(store, "m", &files_of(step)).await);
+    }
+    store.tag(&models[0], "prod").await.unwrap();
+    models
+}
+
+async fn let_a_grace_pass(store: &Store) {
     for _ in 0..2 {
         fates(store, &ruthless()).await;
     }
+}
+
+/// Lets the command end, and looks at the tag before each of its requests.
+async fn assert_tag_always_loads<T>(
+    store: &Store,
+    gateway: &Gateway,
+    mut work: impl Future<Output = T> + Unpin,
+) -> T {
+    loop {
+        gateway.release().await;
+        gateway.plan(Fault::Hold, |_, _| true);
+        let outcome = gateway.until_held(&mut work).await;
+        assert!(loads(store, &store.resolve(&"m:prod".parse().unwrap()).await.unwrap()).await, "it is freed");
+        if let Some(outcome) = outcome {
+            return outcome;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tag_that_is_held_up_for_a_whole_grace_never_names_a_freed_version() {
+    for writes_before in 0..5 {
+        let bucket = Bucket::new();
+        let (store, gateway) = (&open(&bucket.root()), bucket.gateway().await);
+        let (models, mut writes) = (three_uploads(store).await, 0..);
+        let mut late = Box::pin(gateway.store.tag(&models[1], "prod"));
+        gateway.plan(Fault::Hold, move |method, _| {
+            method == hyper::Method::PUT && writes.next() == Some(writes_before)
+        });
+        assert!(gateway.until_held(&mut late).await.is_none());
+        let_a_grace_pass(store).await;
+        let has_moved = assert_tag_always_loads(store, &gateway, late).await.is_ok();
+        assert_eq!(store.resolve(&"m:prod".parse().unwrap()).await.unwrap(), models[usize::from(has_moved)]);
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_that_only_repeats_the_last_move_to_overrule_a_rival() {
+    for is_announced in [false, true] {
+        let bucket = Bucket::new();
+        let (store, rival, gateway) = (&open(&bucket.root()), bucket.gateway().await, bucket.gateway().await);
+        let models = three_uploads(store).await;
+        let mut other = Box::pin(rival.store.tag(&models[1], "prod"));
+        until_write(&rival, "@2", &mut other).await;
+        let mut late = Box::pin(gateway.store.tag(&models[0], "prod"));
+        let start = format!("3.to-{}", &models[0].digest.to_string()[..16]);
+        until_write(&gateway, if is_announced { "@3" } else { start.leak() }, &mut late).await;
+        rival.release().await;
+        until_write(&rival, "", &mut other).await;
+        let_a_grace_pass(store).await;
+        _ = assert_tag_always_loads(store, &gateway, late).await;
+    }
+}
+
+#[tokio::test]
+async fn a_killed_tag_keeps_only_its_version_and_only_until_the_tag_is_set() {
+    let bucket = Bucket::new();
+    let (store, gateway) = (&open(&bucket.root()), bucket.gateway().await);
+    let models = three_uploads(store).await;
+    let mut killed = Box::pin(gateway.store.tag(&models[1], "prod"));
+    until_write(&gateway, "@2", &mut killed).await;
+    let_a_grace_pass(store).await;
+    assert!(loads(store, &models[1]).await && store.record(&models[2]).await.is_err());
+    store.tag(&models[0], "prod").await.unwrap();
+    let_a_grace_pass(store).await;
     gateway.release().await;
-    until_write(&gateway, "moves", &mut late).await;
-    let is_sound = loads(store, &store.resolve(tag).await.unwrap()).await;
-    chainload_abilities::known_bug("B403", "it is freed", || assert!(is_sound, "it is freed"));
+    until_write(&gateway, "", &mut killed).await;
+    assert!(store.record(&models[1]).await.is_err());
+    assert_eq!(store.resolve(&"m:prod".parse().unwrap()).await.unwrap(), models[0]);
 }
