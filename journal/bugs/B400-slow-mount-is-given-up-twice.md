@@ -10,5 +10,6 @@ Status: open
 **Why patience cannot cure it.** After one slow call and 12 s of the next, a slow mount and one that has hung again look the same, and a hang may cost others only 12 s. Learning from the first call was D223.
 
 **Not tried.** A retry could take over the result of the call that was given up, so that each file is opened once. That needs a table of late results beside the watchdog.
+It would not be safe for a tag or a record, which may have been replaced since it was opened.
 
 **Test.** `an_open_that_comes_late_is_not_made_again`, which is expected to fail.

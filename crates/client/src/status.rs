@@ -41,6 +41,9 @@ pub struct FleetStatus {
     /// Only in answer to a question about uses, and only with a registry: for how long that has kept them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uses_kept_seconds: Option<f64>,
+    /// The same for the asked agent's own record, which is all that there is without a registry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_uses_kept_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]

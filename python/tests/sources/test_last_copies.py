@@ -32,13 +32,15 @@ def wait_for_record(agent: Agent, files: list[Path], versions: int) -> None:
 
 
 def start_with_records(cluster: Cluster) -> tuple[Agent, list[Path]]:
-    """Gives the spare record, and that in the state folder."""
+    """Gives the spare record, and that in the state folder. Both were begun long ago."""
     agent = cluster.add_agent(registry_dir=None)
     use(agent, cluster.publish("earlier", {"w": b"earlier"}))
     wait_until(lambda: len(list(agent.dir.glob("*state/*uses-*.json"))) == 2)
     records = sorted(agent.dir.glob("*state/*uses-*.json"))
     wait_for_record(agent, records, 1)
     end(agent, signal.SIGTERM)
+    for file in agent.dir.glob("*state/*uses*.json"):
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"since": 1}))
     return agent, records
 
 

@@ -162,3 +162,14 @@ def test_a_web_servers_page_for_what_it_lacks_is_no_move(cluster: Cluster, lines
     tag(cluster, ref := cluster.publish("m", {"w": b"weights"}), cluster.store)
     with Server(answer) as web:
         assert cluster.command("resolve", "m:prod", "--store", web.url, timeout=60).stdout.strip() == ref
+
+
+def test_the_manuals_backup_copies_no_tag_after_the_rest() -> None:
+    """As cron runs it: by a shell that expands no braces."""
+    manual = (Path(__file__).parents[3] / "docs/reference/stores.md").read_text()
+    script = manual.split("## Backing up a store")[1].split("```")[1].removeprefix("sh")
+    shown = subprocess.check_output(["bash", "+B", "-ec", 'rsync() { echo "$@"; }' + script], text=True)
+    *firsts, last = map(str.split, shown.splitlines())
+    parts = [it[-2].removeprefix("/mnt/models/.") for it in firsts]
+    assert parts == [f"/.chainload/{it}" for it in ["tags", "origins", "versions"]]
+    assert [it.removeprefix("--exclude=") for it in last if it.startswith("--exclude=")] == parts

@@ -83,6 +83,7 @@ impl Surveyor {
                     versions.iter().map(|it| it.0).filter(|&it| wanted.pins(it).next().is_some()).chain(used),
                 );
                 status.uses_kept_seconds = self.registry.is_shared().then_some(seconds);
+                status.own_uses_kept_seconds = Some(self.reporter.loader.recorder.uses.kept_seconds());
             }
             (copied, _) => {
                 status

@@ -30,6 +30,9 @@ pub struct LastUses {
     known: HashMap<u64, f64>,
     /// Any use that is not known came before this.
     others: f64,
+    /// When an agent began it, having found none. Only a registry can know of earlier uses. 0.4.0 did not note this.
+    #[serde(default)]
+    pub since: f64,
     /// The [sessions](super::account) of which it has every use.
     #[serde(default)]
     pub sessions: BTreeSet<String>,
@@ -99,6 +102,7 @@ impl LastUses {
         // No use lies ahead, whatever another's clock said. Our own dates stay, since we write over their file.
         let latest = if is_ours { f64::INFINITY } else { unix_seconds() };
         self.others = self.others.max(other.others.min(latest));
+        self.since = self.since.max(other.since.min(latest));
         self.sessions.append(&mut other.sessions);
         for (key, time) in other.known {
             let last = self.known.entry(key).or_default();
@@ -159,7 +163,7 @@ impl LastUses {
             let latest = unix_seconds();
             self.known
                 .values_mut()
-                .chain([&mut self.others])
+                .chain([&mut self.others, &mut self.since])
                 .filter(|it| **it > 0.0)
                 .for_each(|it| *it = latest.min(*it + step).max(*it));
         }

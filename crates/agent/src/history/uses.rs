@@ -92,7 +92,10 @@ impl Uses {
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, LastUses)>, own_files: Vec<PathBuf>) -> Arc<Self> {
         let (folder, last) = stored.unzip();
-        let last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds()));
+        let mut last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds()));
+        if !last.was_stored() {
+            last.since = unix_seconds();
+        }
         let places = own_files.into_iter().map(Place::OwnFile).chain(folder.map(Place::StateFolder));
         let uses = Arc::new(Self {
             was_stored: last.was_stored(),
@@ -146,6 +149,11 @@ impl Uses {
     pub(super) fn held(&self) -> BTreeSet<Digest> {
         let pinned = self.cache.manage().versions().into_iter().filter(|it| it.pinned);
         pinned.map(|it| it.model.digest).chain(self.cache.served().unwrap_or_default()).collect()
+    }
+
+    /// For how long this node's own record has been kept.
+    pub fn kept_seconds(&self) -> f64 {
+        (unix_seconds() - self.last().since).max(0.0)
     }
 
     pub fn sessions(&self) -> Vec<String> {

@@ -102,12 +102,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 policy.is_partial |= uses.is_partial();
                 policy.in_use.extend(uses.versions);
                 let is_due = |it: &Verdict| it.fate == Fate::Free;
-                if uses.is_registry_new && !policy.is_too_soon && plan.iter().any(is_due) {
-                    output::note(
-                        "nothing is freed yet: the registry has had every use for less than the grace",
-                    );
+                if uses.is_too_soon && !policy.is_too_soon && plan.iter().any(is_due) {
+                    let keeper = if uses.is_alone { "agent" } else { "registry" };
+                    output::note(format_args!(
+                        "nothing is freed yet: the {keeper} has had every use for less than the grace"
+                    ));
                 }
-                policy.is_too_soon |= uses.is_registry_new;
+                policy.is_too_soon |= uses.is_too_soon;
             }
             Err(error) => is_reached = Err(error),
         }

@@ -324,6 +324,18 @@ fn a_load_counts_though_its_node_has_lost_everything() -> Result<()> {
 }
 
 #[test]
+fn a_lone_agent_that_has_lost_everything_frees_nothing_for_one_grace() -> Result<()> {
+    script(
+        r#"echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $V -- true; down
+           chattr -Rf -i ram || true; rm -rf state s.state s.new ram; up
+           cl gc m --keep=0 2>&1 | grep 'nothing is freed yet'; cl resolve $V
+           cl run $B -- true; down; up; cl gc m --keep=0 2>&1 | grep 'nothing is freed yet'; down
+           sed -i -E "s/(\"since\":)[0-9.]+/\1$(date -d '8 days ago' +%s)/" *state/*uses*.json
+           up; cl gc m --keep=0 | grep ' freed '"#,
+    )
+}
+
+#[test]
 fn a_use_that_the_registry_has_missed_is_copied_after_a_restart() -> Result<()> {
     script(
         "up; cl run $V -- true; cl evict $V; down; retire; export CHAINLOAD_REGISTRY_DIR=registry

@@ -58,8 +58,8 @@ pub struct Uses {
     pub versions: BTreeSet<Digest>,
     /// The agent has no registry, so it knows of no other.
     pub is_alone: bool,
-    /// The registry has kept uses for less than the grace.
-    pub is_registry_new: bool,
+    /// The registry, or else the agent, has kept uses for less than the grace.
+    pub is_too_soon: bool,
     /// Of all the questions together. A node is silent if it missed any, or cannot vouch for its answer.
     attendance: FleetStatus,
 }
@@ -83,7 +83,8 @@ impl Uses {
             let fleet = client.uses(&Vec::from_iter(asked), except)?;
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.is_alone |= fleet.uses_kept_seconds.is_none() && fleet.registry_error.is_none();
-            uses.is_registry_new |= fleet.uses_kept_seconds.is_some_and(|it| it < grace.as_secs_f64());
+            let kept_seconds = fleet.uses_kept_seconds.or(fleet.own_uses_kept_seconds);
+            uses.is_too_soon |= kept_seconds.is_some_and(|it| it < grace.as_secs_f64());
             uses.add(fleet, grace);
         }
         Ok(uses)
