@@ -12,4 +12,4 @@ To make the mapping itself read-only would be simpler, but such programs would t
 
 **Test.** `test_a_write_past_a_views_read_only_flag_reaches_no_other_view`.
 
-**Cost.** Each of those views takes a mapping while it is kept, or a copy before Linux 5.13.
+**Cost.** Each of those views takes a mapping while it is kept, or a copy before Linux 5.13. That bred [C500](C500-views-use-up-the-mappings.md).

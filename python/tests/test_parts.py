@@ -1,6 +1,5 @@
 """A reader that names files, tensors or ranges gets those, and an error for anything else."""
 
-import contextlib
 import ctypes
 import errno
 import json
@@ -17,7 +16,7 @@ from unittest.mock import Mock
 
 import numpy
 import pytest
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -245,11 +244,11 @@ with open(sys.argv[1], "w+b") as file:
     file.write(b"".join(bytes([it]) * size for it in range(1, 4)))
     file.flush()
     sparse = _ranges.Sparse(file.fileno(), "w", [(0, 3 * size)])
-tensors = [sparse.read_apart(it * size + 64, (it + 1) * size) for it in range(3)]
+tensors = [sparse.read(it * size + 64, (it + 1) * size, True) for it in [0, 1, 2] * 2]
 print([set(it[::4096]) for it in tensors])
 """
     ended = subprocess.run([sys.executable, "-c", program, tmp_path / "w"], capture_output=True, text=True)
-    assert (ended.returncode, ended.stdout) == (0, "[{1}, {2}, {3}]\n"), ended.stderr
+    assert (ended.returncode, ended.stdout) == (0, "[{1}, {2}, {3}, {1}, {2}, {3}]\n"), ended.stderr
 
 
 def test_a_tensors_addresses_last_just_as_long_as_it_does(tmp_path: Path) -> None:
@@ -258,7 +257,7 @@ def test_a_tensors_addresses_last_just_as_long_as_it_does(tmp_path: Path) -> Non
 
     (tmp_path / "w").write_bytes(bytes(range(256)) * 64)
     with (tmp_path / "w").open("rb") as file:
-        tensor = Sparse(file.fileno(), "w", [(0, 1 << 14)]).read_apart(4097, 4100)[1:]
+        tensor = Sparse(file.fileno(), "w", [(0, 1 << 14)]).read(4097, 4100, True)[1:]
     assert (bytes(tensor), count_mappings() <= 1) == (b"\2\3", True)
     del tensor
     assert count_mappings() == 0
@@ -279,10 +278,27 @@ def test_a_write_past_a_views_read_only_flag_reaches_no_other_view(node: Agent, 
         written = model.tensor(place, "np")
         # As `torch.from_numpy(written).zero_()` does, with only a warning.
         ctypes.memset(written.ctypes.data, 0, written.nbytes)
-        with known_bug("C403", "the earlier write") if part else contextlib.nullcontext():
-            assert numpy.array_equal(model.tensor(place, "np"), EXPERTS[place.name]), (
-                "it has the earlier write"
-            )
+        assert numpy.array_equal(model.tensor(place, "np"), EXPERTS[place.name]), "it has the earlier write"
         start, end = place.end - 9, place.end
         assert model._map(place.file, start, end, is_writable=True) == FILES[place.file][start:end]
         assert model.read(place.file, start, end) == FILES[place.file][start:end] and not written.any()
+
+
+@pytest.mark.parametrize("part", [{}, {"ranges": {"a.safetensors": [(0, 1 << 20)]}}])
+@pytest.mark.parametrize("is_writable", [False, True])
+def test_any_number_of_views_leave_the_process_its_mappings(
+    node: Agent, part: dict[str, Any], is_writable: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def count_mappings() -> int:
+        return Path("/proc/self/maps").read_text().count("\n")
+
+    monkeypatch.setattr("chainload._ranges.MOST_APART", 100, raising=False)
+    content, starts = FILES["a.safetensors"], [*range(0, 100_000, 100)] * 3
+    with node.open(**part) as model:
+        before, views = count_mappings(), []
+        for start in starts:
+            views.append(model._map("a.safetensors", start, start + 100, is_writable))
+            assert views[-1] == content[start : start + 100]
+            views[-1][:] = bytes(100)
+        assert count_mappings() - before < 150, "each has a mapping"
+        assert sum(isinstance(it.obj, bytearray) for it in views[:1000]) == 0, "a first pass is copied"

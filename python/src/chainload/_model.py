@@ -11,7 +11,7 @@ from ._errors import BadRequest, NotLoaded, Spoilt
 from ._keeper import Keeper
 from ._lock import Lock
 from ._part import Part
-from ._ranges import SharedMapping, Sparse, not_loaded
+from ._ranges import Sparse, Whole, not_loaded
 from ._tensors import TensorPlace, as_tensor, check_version
 from ._version import Version
 
@@ -93,17 +93,15 @@ class Model(Version):
         if name not in self._names:
             if name not in self._sparse:
                 raise not_loaded(name, start, end)
-            sparse = self._sparse[name]
-            return sparse.read_apart(start, end) if is_writable else sparse.read(start, end)
+            return self._sparse[name].read(start, end, is_writable)
         if not 0 <= start <= end <= self.size(name):
             raise not_loaded(name, start, end)
         with self.wait_for(name).open("rb") as file:
-            shared = self._mapped.setdefault((name, os.fstat(file.fileno()).st_ino), SharedMapping())
-            view = None if is_writable else shared.lend(file.fileno(), name, start, end)
-            return view or Sparse(file.fileno(), name, [(start, end)]).read_apart(start, end)
+            whole = self._mapped.setdefault((name, os.fstat(file.fileno()).st_ino), Whole())
+            return whole.read(file.fileno(), start, end, is_writable)
 
     @cached_property
-    def _mapped(self) -> dict[tuple[str, int], SharedMapping]:
+    def _mapped(self) -> dict[tuple[str, int], Whole]:
         return {}
 
     @cached_property

@@ -4,9 +4,11 @@ import ctypes
 import errno
 import mmap
 import os
+import threading
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from ._errors import BadRequest, NotLoaded
@@ -20,20 +22,24 @@ MREMAP_MAYMOVE, MREMAP_DONTUNMAP = 1, 4
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
+# Of a process's 65,530 mappings, unless vm.max_map_count says otherwise.
+MOST_APART = 16_384
+_apart = set[int]()
+
 
 class Sparse:
     """A file's addresses, of which only the pages of `ranges` are mapped. To touch another is SIGSEGV."""
 
     def __init__(self, descriptor: int, name: str, ranges: list[Range]) -> None:
         """`ranges` are merged. It keeps no descriptor, since a version may have thousands of files."""
-        self._name, self._ranges = name, ranges
+        self._name, self._ranges, self._loans = name, ranges, Loans()
         self.addresses = unreadable(os.fstat(descriptor).st_size)
         pages = ((start - start % mmap.PAGESIZE, end + -end % mmap.PAGESIZE) for start, end in ranges)
-        # Private and writable, as safetensors maps a file: torch has no tensors that are read-only.
-        how = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor
         try:
             for start, end in merged(pages):
-                _call("mmap", self.addresses[start:end], *how, start)
+                _map_at(self.addresses[start:end], descriptor, start)
+            # No caller sees these, so they keep the version's bytes.
+            self._original = _map_all(descriptor)
             return
         except OSError as error:
             if error.errno != errno.ENOMEM:
@@ -43,53 +49,100 @@ class Sparse:
         advice = "ask for fewer and wider ones, or raise vm.max_map_count"
         raise BadRequest(f"the kernel has no room to map {len(ranges)} ranges of {name}; {advice}")
 
-    def read(self, start: int, end: int) -> memoryview:
+    def read(self, start: int, end: int, is_writable: bool = False) -> memoryview:
         place = bisect_right(self._ranges, start, key=lambda it: it[0])
         if not (place and start <= end <= self._ranges[place - 1][1]):
             raise not_loaded(self._name, start, end)
-        return self.addresses[start:end]
-
-    def read_apart(self, start: int, end: int) -> memoryview:
-        """The same bytes at addresses of their own, so that a write to them reaches no other caller."""
-        self.read(start, end)
-        return apart(self.addresses, start, end)
+        lend = partial(self._loans.lend, self.addresses)
+        return _own_view(lend, lambda: self._original, start, end, is_writable)
 
 
-class SharedMapping:
-    """A process may have only so many mappings, so a file's views share one while any of them is kept.
-
-    No two have a byte in common, since PyTorch writes even to a view that is read-only.
-    """
+class Whole:
+    """A whole file's views share one mapping, which lasts while any of them is kept."""
 
     def __init__(self) -> None:
-        self._state: tuple[Callable[[], Any], list[Range]] = (lambda: None), []
+        self._state: tuple[Callable[[], Any], Loans] = (lambda: None), Loans()
 
-    def lend(self, descriptor: int, name: str, start: int, end: int) -> memoryview | None:
-        reference, lent = self._state
+    def read(self, descriptor: int, start: int, end: int, is_writable: bool) -> memoryview:
+        return _own_view(
+            partial(self._lend, descriptor), partial(_map_all, descriptor), start, end, is_writable
+        )
+
+    def _lend(self, descriptor: int, start: int, end: int) -> memoryview | None:
+        reference, loans = self._state
         if (pages := reference()) is None:
-            pages, lent = Sparse(descriptor, name, [(0, os.fstat(descriptor).st_size)]).addresses.obj, []
-            self._state = weakref.ref(pages), lent
-        at = bisect_right(lent, start, key=lambda it: it[1])
-        if at < len(lent) and lent[at][0] < end:
+            pages, loans = _map_all(descriptor).obj, Loans()
+            self._state = weakref.ref(pages), loans
+        return loans.lend(memoryview(pages), start, end)
+
+
+class Loans:
+    """Lends each byte of one mapping once, since PyTorch writes even to a view that is read-only."""
+
+    def __init__(self) -> None:
+        self._lent, self._turn = list[Range](), threading.Lock()
+
+    def lend(self, addresses: memoryview, start: int, end: int) -> memoryview | None:
+        # Nobody waits, since a fork or a signal's handler would do so for ever.
+        if not self._turn.acquire(blocking=False):
             return None
-        lent.insert(at, (start, end))
-        return memoryview(pages)[start:end]
+        try:
+            at = bisect_right(self._lent, start, key=lambda it: it[1])
+            if at < len(self._lent) and self._lent[at][0] < end:
+                return None
+            self._lent.insert(at, (start, end))
+            return addresses[start:end]
+        finally:
+            self._turn.release()
 
 
-def apart(addresses: memoryview, start: int, end: int) -> memoryview:
+def _own_view(
+    lend: Callable[[int, int], memoryview | None],
+    original: Callable[[], memoryview],
+    start: int,
+    end: int,
+    is_writable: bool,
+) -> memoryview:
+    """No other view has its addresses. A writable one prefers a mapping, whose pages go with it."""
+    ways: list[Callable[[int, int], memoryview | None]] = [lend, partial(_map_apart, original)]
+    for way in reversed(ways) if is_writable else ways:
+        if (view := way(start, end)) is not None:
+            return view
+    return memoryview(bytearray(original()[start:end]))
+
+
+def _map_apart(original: Callable[[], memoryview], start: int, end: int) -> memoryview | None:
     """Maps these bytes of a mapped file again."""
-    shared, skipped = addresses[start:end], start % mmap.PAGESIZE
-    pages = addresses[start - skipped : end]
+    if len(_apart) >= MOST_APART:
+        return None
+    skipped = start % mmap.PAGESIZE
+    pages = original()[start - skipped : end]
     try:
         # The kernel chooses the place. One that we named would be unmapped even if the call failed.
         address = _call("mremap", pages, len(pages), MREMAP_MAYMOVE | MREMAP_DONTUNMAP, 0)
     except OSError:
-        # Before Linux 5.13, only a descriptor could map a file again.
-        return memoryview(bytearray(shared))
+        return None  # Before Linux 5.13, only a descriptor could map a file again.
+    _apart.add(address)
     own = (ctypes.c_char * len(pages)).from_address(address)
-    unmap = weakref.finalize(own, _libc.munmap, ctypes.c_void_p(address), ctypes.c_size_t(len(pages)))
-    unmap.atexit = False
+    weakref.finalize(own, _unmap, address, len(pages)).atexit = False
     return memoryview(own).cast("B")[skipped:]
+
+
+def _unmap(address: int, size: int) -> None:
+    _apart.discard(address)
+    _libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size))
+
+
+def _map_all(descriptor: int) -> memoryview:
+    """`mmap.mmap` would keep a descriptor."""
+    return _map_at(unreadable(os.fstat(descriptor).st_size), descriptor, 0)
+
+
+def _map_at(addresses: memoryview, descriptor: int, offset: int) -> memoryview:
+    # Private and writable, as safetensors maps a file: torch has no tensors that are read-only.
+    how = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE
+    _call("mmap", addresses, *how, descriptor, offset)
+    return addresses
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:
