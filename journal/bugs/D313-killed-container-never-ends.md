@@ -7,10 +7,12 @@ Status: open
 
 **Cause.** Once a gate has taken a call, the kernel waits for the answer even after SIGKILL, until the last holder of the FUSE device lets go. The command holds that device itself, so that a dead gate makes it wait and not take files for absent. All who could make it let go have died with it.
 
-**Fixed where `run` is the first process.** No reader can outlive it there, so the command does not inherit the device. `run` and its keeper hold it. But the keeper asks the gate something now and then, and hangs in the same way if the kill falls within that call. That was seen once, on a crowded machine, and the test lets it pass.
-Its asking thread could drop the process's descriptors first. That is not built.
+**Fixed where `run` is the first process.** No reader can outlive it there, so the command does not inherit the device. `run` and its keeper hold it.
 
-**Still open** where a shell or an init is first, and for a Python reader. A kill of the whole container and a kill of only our own processes then leave the same thing behind: a reader with a call that the gate had taken, and nothing of ours that runs.
+The keeper hung in the same way once, on a crowded machine. It asks the gate only when `run` has died, to follow the loads in its place, and the kernel kills it a moment later. So it is now given no loads there.
+That cause was found by reading, and the hang was not repeated. To drop the asking thread's descriptors would not do, since a gate knows its readers by those.
+
+**Still open** where a shell or an init is first, for a Python reader, and if the kill falls within one of `run`'s own few calls to the gate, as it starts the command. A kill of the whole container and a kill of only our own processes then leave the same thing behind: a reader with a call that the gate had taken, and nothing of ours that runs.
 The first needs that call to fail, and the second needs it to wait. The kernel ends it only when a device is closed, which SIGKILL does not do for a process that waits there.
 
 | option | why not |

@@ -186,17 +186,20 @@ def test_a_killed_container_ends_though_its_reader_waits_for_a_file(
             ours = {it.split()[2].split(":")[1] for it in mounts if f" {folder}/" in it and " fuse" in it}
             # For the gate to take the reader's call. If it has not, this try shows nothing.
             time.sleep(1)
+            # A keeper with loads to follow asks the gate once `run` is dead, but is seldom killed just then.
+            children = Path(f"/proc/{first}/task/{first}/children").read_text().split()
+            told = [Path(f"/proc/{it}/environ").read_bytes() for it in children] if run_is_first else []
+            has_loads = any(b"_CHAINLOAD_KEEPS=" in it and b"CHAINLOAD_ARRIVING=[]" not in it for it in told)
             os.kill(first, signal.SIGKILL)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 container.wait(3)
-                return True
+                return not has_loads
             # After a slow end, the connection's number may be another's.
             while not (stuck := waiting_in_a_gate(first)) and container.poll() is None:
                 time.sleep(0.1)
             for number in ours if stuck else ():
                 (connections / number / "abort").write_text("1")
-            # The keeper's own rare call is the part of D313 that is open even here.
-            return not stuck - {"watched"}
+            return not stuck
 
     with contextlib.nullcontext() if run_is_first else known_bug("D313", "it never ends"):
         assert all(ends(box / str(it)) for it in range(10)), "it never ends"

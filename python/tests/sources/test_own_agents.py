@@ -69,6 +69,19 @@ def test_an_idle_agent_gives_its_memory_to_a_job(hub: Hub, machine: Machine, is_
     assert machine.run(URL, "--", launcher=container(script)) == ("1" if is_in_use else "0")
 
 
+@pytest.mark.parametrize("has_an_idle_agent", [True, False])
+def test_so_it_does_when_no_byte_is_free_and_else_the_job_says_why_it_fails(
+    hub: Hub, machine: Machine, has_an_idle_agent: bool
+) -> None:
+    hub.push("org/llama", files := checkpoint(20_000_000))
+    script = f"""mount -t tmpfs -o size={size(files) * 2} small /dev/shm
+        {'"$@" || exit' if has_an_idle_agent else ""}
+        cat /dev/zero >/dev/shm/fill
+        "$1" run {URL} --job=1 --timeout=60 -- echo ran 2>&1 | tail -1"""
+    said = machine.run(URL, "--", "true", launcher=container(script))
+    assert said.endswith("ran" if has_an_idle_agent else "/dev/shm is full")
+
+
 def test_so_it_does_to_one_that_queues_beside_its_own_server(hub: Hub, machine: Machine) -> None:
     for name in "llama", "served", "third":
         hub.push(f"org/{name}", files := checkpoint(20_000_000))

@@ -68,6 +68,13 @@ impl Home {
         Self::all().filter(Self::is_ours).for_each(|it| it.end_if_unused());
     }
 
+    /// Whether shared memory has less than this free.
+    pub fn lacks_room(bytes: u64) -> bool {
+        // One with no limit has no blocks.
+        rustix::fs::statvfs(SHARED_MEMORY)
+            .is_ok_and(|it| it.f_blocks > 0 && it.f_bavail * it.f_frsize < bytes)
+    }
+
     pub fn socket(&self) -> PathBuf {
         self.0.join("agent.sock")
     }

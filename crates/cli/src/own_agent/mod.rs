@@ -42,6 +42,8 @@ const SETTINGS: [&str; 5] = ["NODE", "DOMAIN", "LISTEN", "ADVERTISE", "LOG_LEVEL
 const RAM_SIZE: &str = "CHAINLOAD_RAM_SIZE";
 /// A job's last `run` ends its agent. This is for when that was killed.
 const AFTER_A_JOB: Duration = Duration::from_secs(2);
+/// An agent's first files take a page each.
+const TO_START_BYTES: u64 = 1 << 20;
 
 pub struct OwnAgent {
     pub store: String,
@@ -136,10 +138,11 @@ impl OwnAgent {
             }
             self.started = None;
             if status.ok().flatten().and_then(|it| it.code()).is_some_and(|it| it != 0) {
-                bail!(
-                    "its agent cannot start: {}",
-                    fs::read_to_string(self.home.log()).unwrap_or_default().trim()
-                );
+                // Its log lies there too.
+                let full = Home::lacks_room(TO_START_BYTES).then(|| format!("{SHARED_MEMORY} is full"));
+                let said = fs::read_to_string(self.home.log()).ok().map(|it| it.trim().to_owned());
+                let causes = Vec::from_iter(said.into_iter().chain(full).filter(|it| !it.is_empty()));
+                bail!("its agent cannot start: {}", causes.join("; "));
             }
         }
         self.home.take_seat()?.map_or(Ok(false), |seat| self.start(seat).map(|()| true))
@@ -147,6 +150,9 @@ impl OwnAgent {
 
     fn start(&mut self, seat: File) -> anyhow::Result<()> {
         Home::delete_abandoned();
+        if Home::lacks_room(TO_START_BYTES) {
+            Home::end_all_unused();
+        }
         let mut command = our_program();
         for (name, _) in env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"CHAINLOAD_")) {
             command.env_remove(name);

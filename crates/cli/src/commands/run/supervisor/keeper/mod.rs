@@ -99,7 +99,9 @@ impl Keeper {
             changes: held.leases.keepers_end(),
             release: held.release.as_ref().map(Release::order),
         };
-        let mut variables = Arriving::variables(arriving.iter())?;
+        // The keeper follows them only once `run` is dead. A container dies with its first process, and the keeper could
+        // then be killed in a call to the gate, whose device it holds, and never finish dying.
+        let mut variables = Arriving::variables(arriving.iter().filter(|_| !getpid().is_init()))?;
         variables.push((ORDERS.into(), serde_json::to_string(&orders)?));
         let image = Image::new(NAME, variables)?;
         let (line, theirs) = Line::pair()?;
