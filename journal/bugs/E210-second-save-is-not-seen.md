@@ -13,6 +13,7 @@ The link may have been moved anywhere, so we cannot know that none is left. Even
 | other option | why not |
 | --- | --- |
 | Show the user's files by hard links, so that a moved one is the file itself | It fails where the cache is on another disk, as on most clusters. A command would also keep a file that another program had since replaced. |
+| Replace the file only if a second name shows that our link is gone | [Tried](E402-deleted-file-comes-back.md). A backup on another disk is a new link, which that count misses. |
 | Give the command the user's own folder | That needs links to memory in their cache, which [dangle after an eviction](../loading-by-name.md). |
 
 **Tests.** In `python/tests/sources/test_by_name.py`, `test_a_second_save_replaces_the_first` is expected to fail. `test_a_backup_of_the_users_file_keeps_its_bytes` guards the undoing.

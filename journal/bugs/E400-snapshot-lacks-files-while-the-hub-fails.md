@@ -7,16 +7,19 @@ Status: open
 
 **Cause.** With no listing from the hub, the hook took our copy for the whole commit.
 
-**Fixed** where our copy has none of the files that were asked for. The client then answers, at our commit, and raises unless the user has those files.
-At first that returned the user's folder, with no weights, as a separate test found. It now returns ours.
-
-**Still open** where it has some, or the caller asked to stay offline. The hook then does as the client does with a partial snapshot that it has no listing of.
+**Fixed for every copy that 0.5.0 publishes.** `publish` keeps the names of all the commit's files, in `.chainload/commits/DIGEST@COMMIT.names`, and the agent passes them on with the commit.
+With no hub, the hook goes by that list, and raises if a file that was asked for is neither in our copy nor in the user's cache. The client does the same once it has cached a listing. No digest or earlier file changes.
 
 | option | why not |
 | --- | --- |
 | Fail whenever the hub does, or a pattern matches nothing | Engines give patterns for every format, and try them in turn when offline. Whole copies would stop loading. |
-| `publish` records the names that it left out, and the agent passes them on with the commit | It is the whole fix, for new copies. It takes a new kind of file in the store, which `gc` and the checks of privacy must know, and a new field on the socket. Not built. |
+| Keep only the names that were left out | A copy that had been deleted from memory would then make every file look absent. |
+| Hand the list down in a variable | One holds 128 KiB. It is a file beside the hook. |
 
-**Test.** `test_a_file_that_our_copy_lacks_is_missed_aloud_while_the_hub_fails`, whose second case is expected to fail.
+**Still open** for a copy with no list: one that an earlier release published, or whose list the store denies, or is over 16 MiB. The call raises if that copy has none of the files, but not if it has some, or if the caller asked to stay offline.
+No fix is possible there. With no hub and no list, a copy that lacks `original/` looks just like one of a commit that has none. To publish it again adds the list.
 
-**Cost.** While the hub fails, a request that matches no file of a whole copy raises, as it would without `run`.
+**Tests.** `test_so_it_is_offline_and_beside_a_partial_snapshot_of_the_users`, and `test_a_file_that_our_copy_lacks_is_missed_aloud_while_the_hub_fails`, whose last case for a copy of 0.4.0 is expected to fail.
+
+**Cost.** One more write for each `publish` from the hub, and one more read of the store for each `run` by name.
+With no hub, `snapshot_download` with no patterns now raises for a copy that left files out. Such a command needs `{}`, or patterns.

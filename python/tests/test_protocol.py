@@ -1,5 +1,6 @@
 """Moments that a real agent cannot be made to hit, played from a script."""
 
+import contextlib
 import fcntl
 import json
 import multiprocessing
@@ -13,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import known_bug
 
 import chainload
 
@@ -129,9 +131,9 @@ def test_a_callback_that_has_fallen_behind_gets_each_stage_and_the_newest_report
 
 
 FORKS_AND_IS_KILLED = """
-import os, signal, sys, chainload
+import ctypes, os, signal, sys, chainload
 def fork_and_die(_):
-    if os.fork():
+    if (ctypes.PyDLL(None) if sys.argv[2] == "native" else os).fork():
         os.kill(os.getpid(), signal.SIGKILL)
     print("forked", flush=True)
     sys.stdin.read()
@@ -140,8 +142,9 @@ chainload.open("m@0", socket=sys.argv[1], on_progress=fork_and_die)
 """
 
 
-def test_a_load_is_withdrawn_if_its_process_is_killed_and_leaves_a_child(tmp_path):
-    argv = [sys.executable, "-c", FORKS_AND_IS_KILLED, tmp_path / "socket"]
+@pytest.mark.parametrize("fork", ["python", "native"])
+def test_a_load_is_withdrawn_if_its_process_is_killed_and_leaves_a_child(tmp_path, fork):
+    argv = [sys.executable, "-c", FORKS_AND_IS_KILLED, tmp_path / "socket", fork]
     with (
         socket.create_server(str(tmp_path / "socket"), family=socket.AF_UNIX) as listener,
         subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent,
@@ -151,4 +154,5 @@ def test_a_load_is_withdrawn_if_its_process_is_killed_and_leaves_a_child(tmp_pat
         requests.readline()
         client.sendall(b'{"event":"progress","stage":"queued"}\n')
         assert (parent.stdout.readline(), parent.wait()) == (b"forked\n", -signal.SIGKILL)
-        assert select.select([client], [], [], 0)[0], "the request lives on"
+        with known_bug("C501", "lives on") if fork == "native" else contextlib.nullcontext():
+            assert select.select([client], [], [], 0)[0], "the request lives on"

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use chainload_cache::Cache;
-use chainload_client::{ModelRef, Refusal, RefusalKind};
+use chainload_client::{HubCommit, ModelRef, Refusal, RefusalKind};
 use chainload_model::{Attributes, ShortRef};
 use chainload_relay::{Lookup, Relay};
 use chainload_store::{Store, StoreError, UNMOUNTED, retrying};
@@ -43,8 +43,12 @@ impl Resolver {
     }
 
     /// A reader does without it if the store does not say.
-    pub async fn commit_of(&self, url: &str, model: &ModelRef) -> Option<String> {
-        timeout(STORE_TIMEOUT, self.store.commit_of(url, model)).await.ok()?.ok()?
+    pub async fn commit_of(&self, url: &str, model: &ModelRef) -> Option<HubCommit> {
+        let look_up = async {
+            let id = self.store.commit_of(url, model).await.ok()??;
+            Some(HubCommit { files: self.store.files_of_commit(&id, model).await.ok()?, id })
+        };
+        timeout(STORE_TIMEOUT, look_up).await.ok()?
     }
 
     /// A tag moves, so only the store can answer.

@@ -5,6 +5,7 @@ mod load;
 mod operate;
 mod resolve;
 
+pub use self::resolve::HubCommit;
 use std::{
     io::ErrorKind,
     path::{Path, PathBuf},

@@ -38,7 +38,7 @@ mod tensors;
 pub use cached::{CachedVersion, Holder};
 pub use chainload_model::{AnyRef, Attributes, FileEntry, ModelRef, Selection, ShortRef, Tier};
 pub use check::{BETWEEN_CHECKS, Check, CheckOrder, why_spoilt};
-pub use client::{CancelOnDrop, Client, LoadOptions};
+pub use client::{CancelOnDrop, Client, HubCommit, LoadOptions};
 #[doc(hidden)]
 pub use early::device;
 pub use early::{ARRIVING_VARIABLE, Arriving, Files};

@@ -238,6 +238,8 @@ pub enum Reply {
         /// For a reader's `hf://` URL, the commit that the version was taken from, if the store says.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         commit: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        commit_files: Option<Vec<String>>,
     },
     Attributes(Attributes),
     Diagnosis(Diagnosis),

@@ -15,6 +15,7 @@
 //! .chainload/attributes/DIGEST.upload-*  a receipt: we have copied those files to one folder
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
 //! .chainload/commits/DIGEST@HASH         the commit at the hub from which a copy was made
+//! .chainload/commits/DIGEST@COMMIT.names all the files of that commit
 //! .chainload/claims/HASH@N               who is copying a URL for `publish --once`
 //! .chainload/sweeps/                     what `gc` is changing, or lately has
 //! .chainload/packs/DIGEST/CODING/        a coded copy, or a difference from another version, if one was asked for

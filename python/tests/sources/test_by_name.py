@@ -158,6 +158,50 @@ for name in "config.json", "original/notes":
     assert snapshot(machine, **cache) == files
 
 
+@pytest.mark.parametrize("ending", ["-int8/model.safetensors", ".gguf"])
+def test_what_is_saved_beside_the_snapshot_is_no_part_of_it(hub: Hub, machine: Machine, ending: str) -> None:
+    commit = hub.push("org/llama", files := checkpoint())
+    machine.python(f"""from pathlib import Path
+(path := Path(snapshot_download("org/llama") + "{ending}")).parent.mkdir(exist_ok=True)
+path.write_text("converted")""")
+    assert read_folder(machine.cache / "models--org--llama/snapshots") == {commit + ending: b"converted"}
+    assert snapshot(machine) == files
+
+
+def test_what_is_saved_or_fetched_is_found_by_name_in_one_folder(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    code = f"""import os
+folder = os.path.dirname(hf_hub_download("org/llama", "model.safetensors"))
+open(f"{{folder}}/notes", "w")
+for name in "notes", "config.json":
+    for find in hf_hub_download, try_to_load_from_cache:
+        print(find("org/llama", name, revision="{commit}") == f"{{folder}}/{{name}}")"""
+    assert machine.run(URL, "--", *by_name(code), CHAINLOAD_EXCLUDE="config.json").split() == ["True"] * 4
+
+
+def test_a_file_of_the_model_can_be_rewritten_in_place(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    run = machine.start(
+        URL, "--", *by_name("open(hf_hub_download('org/llama', 'config.json'), 'w').write('1')")
+    )
+    run.communicate()
+    with known_bug("E505", "it fails"):
+        assert run.returncode == 0, "it fails"
+
+
+@pytest.mark.parametrize("edit", ["longer", "small", "large"])
+def test_an_edit_that_a_later_commit_links_to_is_not_hidden(hub: Hub, machine: Machine, edit: str) -> None:
+    hub.push("org/llama", files := {"notes": b"a" * (5 << 20 if edit == "large" else 9)})
+    fetch = by_name("print(hf_hub_download('org/llama', 'notes'))")
+    edited = files["notes"].upper() + b"!" * (edit == "longer")
+    Path(subprocess.check_output(fetch, text=True).strip()).write_bytes(edited)
+    hub.push("org/llama", files | {"README.md": b"later"})
+    assert Path(subprocess.check_output(fetch, text=True).strip()).read_bytes() == edited
+    is_seen = snapshot(machine)["notes"] == edited
+    with known_bug("E506", "it is hidden") if edit == "large" else contextlib.nullcontext():
+        assert is_seen, "it is hidden"
+
+
 def test_a_saved_link_does_not_dangle_in_the_users_cache(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
     code = """import os
@@ -205,14 +249,20 @@ def test_a_file_that_a_command_deletes_stays_deleted(hub: Hub, machine: Machine)
         assert "converted" not in found, "it is back"
 
 
-def test_a_file_that_the_hub_has_called_absent_is_known_to_be(hub: Hub, machine: Machine) -> None:
+def test_a_file_that_the_commit_lacks_is_known_to_be_absent_with_no_hub(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
-    machine.python(
-        "import contextlib\nwith contextlib.suppress(Exception): hf_hub_download('org/llama', 'absent')"
-    )
-    found = machine.python("print(try_to_load_from_cache('org/llama', 'absent') is not None)")
-    with known_bug("E403", "it must ask again"):
-        assert found == "True", "it must ask again"
+    machine.run(URL, "--", "true", CHAINLOAD_EXCLUDE="config.json")
+    machine.python("open(snapshot_download('org/llama', allow_patterns='model.*') + '/notes', 'w')")
+    hub.branches.clear()
+    found = machine.python("""from huggingface_hub import _CACHED_NO_EXIST
+for name in "absent", "config.json", "notes":
+    print(try_to_load_from_cache("org/llama", name) is _CACHED_NO_EXIST)
+for name in "absent", "config.json":
+    try:
+        hf_hub_download("org/llama", name)
+    except Exception as error:
+        print(f"has no {name}" in str(error))""")
+    assert found.split() == ["True", "False", "False", "True", "False"]
 
 
 def test_a_command_keeps_its_folder_whatever_else_ends(hub: Hub, machine: Machine) -> None:
@@ -259,19 +309,40 @@ def test_a_file_that_our_copy_lacks_goes_to_the_users_cache_by_itself(hub: Hub, 
     assert read_folder(theirs) | {"model.safetensors": files["model.safetensors"]} == files
 
 
+@pytest.mark.parametrize("has_its_names", [True, False], ids=["new-copy", "copy-of-0.4.0"])
 @pytest.mark.parametrize("patterns", [["original/*"], ["config.json", "original/*"]])
 def test_a_file_that_our_copy_lacks_is_missed_aloud_while_the_hub_fails(
-    hub: Hub, machine: Machine, patterns: list[str]
+    hub: Hub, machine: Machine, patterns: list[str], has_its_names: bool
 ) -> None:
     hub.push("org/llama", checkpoint())
     machine.run(URL, "--", "true", CHAINLOAD_EXCLUDE="original")
+    for names in () if has_its_names else machine.store.glob(".chainload/commits/*.names"):
+        names.unlink()
     hub.branches.clear()
     machine.python("snapshot_download('org/llama', allow_patterns=['*.json', '*.gguf'])")
     machine.python("snapshot_download('org/llama', allow_patterns='*.gguf', local_files_only=True)")
     run = machine.start(URL, "--", *by_name(f"snapshot_download('org/llama', allow_patterns={patterns})"))
     errors = run.communicate()[1]
-    with known_bug("E400", "it succeeded") if len(patterns) > 1 else contextlib.nullcontext():
+    is_known = len(patterns) > 1 and not has_its_names
+    with known_bug("E400", "it succeeded") if is_known else contextlib.nullcontext():
         assert "RepositoryNotFoundError" in errors, "it succeeded"
+
+
+@pytest.mark.parametrize("flags", [[], ["--upload"]])
+@pytest.mark.parametrize("is_offline", [True, False])
+def test_so_it_is_offline_and_beside_a_partial_snapshot_of_the_users(
+    hub: Hub, machine: Machine, cluster: Cluster, flags: list[str], is_offline: bool
+) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    cluster.index(URL, "--exclude=original", *flags)
+    (machine.cache / "models--org--llama/snapshots" / commit).mkdir(parents=True)
+    words = [URL, f"--socket={cluster.add_agent().socket}", "--"]
+    machine.run(*words, "true")
+    hub.branches.clear()
+    call = f"snapshot_download('org/llama', local_files_only={is_offline}"
+    machine.run(*words, *by_name(f"{call}, ignore_patterns='original/*')"))
+    machine.run(*words, *by_name(f"{call}, allow_patterns='*.gguf')"))
+    assert "such as original/" in machine.start(*words, *by_name(f"{call})")).communicate()[1]
 
 
 def test_a_snapshot_has_our_files_though_the_hub_fails_and_only_the_users_are_asked_for(
@@ -307,6 +378,37 @@ def test_all_of_a_command_goes_by_a_branch_that_has_moved(hub: Hub, machine: Mac
     assert commit in machine.python(
         f"import subprocess; snapshot_download('org/llama'); subprocess.run({worker})"
     )
+
+
+@pytest.mark.parametrize(
+    "look", ["try_to_load_from_cache(*it)", "hf_hub_download(*it, local_files_only=True)"]
+)
+def test_a_command_that_has_had_our_copy_unasked_keeps_it_until_it_sees_the_branch_move(
+    hub: Hub, machine: Machine, look: str
+) -> None:
+    ours = hub.push("org/llama", checkpoint())
+    machine.run(URL, "--", "true")
+    hub.push("org/llama", {"model.safetensors": b"newer", "added": b"added"})
+    code = f"""it = "org/llama", "config.json"
+print({look}, hf_hub_download(*it), hf_hub_download(it[0], "model.safetensors"), snapshot_download(it[0]))
+open(0).read()
+print(snapshot_download(it[0]))"""
+    run = machine.start(URL, "--", *by_name(code))
+    assert run.stdout and [ours in it for it in run.stdout.readline().split()] == [True] * 4, "it has a mix"
+    newest = hub.push("org/llama", checkpoint())
+    assert newest in output_of(run)
+
+
+@pytest.mark.parametrize("has_its_names", [True, False])
+def test_a_copy_that_has_gone_answers_nothing(hub: Hub, machine: Machine, has_its_names: bool) -> None:
+    hub.push("org/llama", checkpoint())
+    # As when a lease has been given up, and its agent has left.
+    code = f"""import json, os
+for name in (it for it in list(os.environ) if it.startswith("_CHAINLOAD_HUB_")):
+    changes = {{"directory": "/dev/null/gone"}} | (dict() if {has_its_names} else {{"names": None}})
+    os.environ[name] = json.dumps(json.loads(os.environ[name]) | changes)
+snapshot_download("org/llama", local_files_only=True)"""
+    assert "LocalEntryNotFoundError: Cannot find" in machine.start(URL, "--", *by_name(code)).communicate()[1]
 
 
 def test_the_name_may_be_in_other_letters(hub: Hub, machine: Machine) -> None:

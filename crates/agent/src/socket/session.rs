@@ -168,13 +168,14 @@ impl Session<'_> {
             Request::Resolve { model, for_reader } => {
                 let (name, lookup) = (for_reader.then(|| model.name()), agent.resolver.resolve(&model));
                 let model = agent.loader.metrics.watch_lookup(name, lookup).await?;
-                return Ok(Some(Reply::Resolved { model, commit: None }));
+                return Ok(Some(Reply::Resolved { model, commit: None, commit_files: None }));
             }
             Request::ResolveTag { tag, patient, for_reader } => {
                 let (name, lookup) = (for_reader.then_some(&*tag), agent.resolver.resolve_tag(&tag, patient));
                 let model = agent.loader.metrics.watch_lookup(name, lookup).await?;
                 let commit = if for_reader { agent.resolver.commit_of(&tag, &model).await } else { None };
-                return Ok(Some(Reply::Resolved { model, commit }));
+                let (commit, commit_files) = commit.map_or((None, None), |it| (Some(it.id), it.files));
+                return Ok(Some(Reply::Resolved { model, commit, commit_files }));
             }
             Request::Published { model } => agent.resolver.check_published(&model).await?,
             Request::Serving(server) => self.server = Some(agent.reporter.servers.enter(server)),

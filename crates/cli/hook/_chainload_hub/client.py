@@ -52,9 +52,10 @@ class Call:
         self.copies = copies_of(self.repo, cache) if is_usual and not any(map(get, OTHER_WISHES)) else []
         if not self.copies:
             raise NotOurs
+        self.heard: str | None = None
 
     def ask(self, question: Callable[[], Any]) -> Any:
-        """Learns where the branch is. Returns the hub's answer, its error about one file, or None."""
+        """Learns where the branch is. Returns the hub's answer or error about our commit, or None."""
         if self.given.get("local_files_only"):
             return None
         try:
@@ -67,9 +68,8 @@ class Call:
                 commit = "none"
             elif headers.get("X-Error-Code") != "EntryNotFound" or not commit:
                 return None  # The client too goes by what it has.
-        for copy in [] if self.pinned else self.copies:
-            copy.learn(self.branch, commit)
-        return answer
+        self.heard = commit
+        return answer if self.pinned or self.copy.commit == commit else None
 
     def ask_about_repository(self) -> Any:
         api = self.given.get("self") or client("HfApi")(**self.among("endpoint", "headers", "user_agent"))
@@ -88,11 +88,17 @@ class Call:
     def among(self, *names: str) -> dict[str, Any]:
         return {name: self.given[name] for name in names if self.given.get(name) is not None}
 
+    @functools.cached_property
     def copy(self) -> Copy:
-        for copy in self.copies:
-            if copy.commit == self.pinned if self.pinned else copy.is_at(self.branch):
-                return copy
-        raise NotOurs
+        """Due after any question to the hub. Each copy is told its answer."""
+        found = [
+            it
+            for it in self.copies
+            if (it.commit == self.pinned if self.pinned else it.is_at(self.branch, self.heard))
+        ]
+        if not found:
+            raise NotOurs
+        return found[0]
 
     def pass_on(self, copy: Copy, **changes: Any) -> Any:
         """For what we lack of that commit. The user's branch stays, since their cache lacks the rest."""
@@ -104,13 +110,18 @@ class Call:
 
 def hf_hub_download(call: Call) -> Callable[[], Any]:
     name = "/".join(filter(None, [call.given.get("subfolder"), call.given["filename"]]))
-    places = [call.copy().ours, call.copy().theirs] if call.pinned else []
+    places = [call.copy.ours, call.copy.theirs, call.copy.links] if call.pinned else []
     is_settled = any((it / name).exists() for it in places)
-    answer, copy = None if is_settled else call.ask_about_file(name), call.copy()
+    answer, copy = None if is_settled else call.ask_about_file(name), call.copy
     if copy.gives(name):
         return functools.partial(str, copy.file(name))
     if isinstance(answer, Exception):
         return functools.partial(throw, answer)
+    if copy.has_saved(name):
+        return functools.partial(str, copy.file(name))
+    if answer is None and copy.is_absent(name):
+        cause = f"commit {copy.commit} of {call.repo} has no {name}"
+        return functools.partial(throw, client("errors").LocalEntryNotFoundError(cause))
 
     def download() -> Any:
         found, branch = call.pass_on(copy), copy.theirs.parent.with_name("refs") / call.branch
@@ -120,41 +131,71 @@ def hf_hub_download(call: Call) -> Callable[[], Any]:
                 branch.parent.mkdir(parents=True, exist_ok=True)
                 with branch.open("x") as file:
                     file.write(copy.commit)
-        return found
+        return beside_ours(copy, name, found)
 
     return download
 
 
 def snapshot_download(call: Call) -> Callable[[], Any]:
-    answer, copy = call.ask_about_repository(), call.copy()
-    names = files_in(copy.ours) if answer is None else [it.rfilename for it in answer.siblings]
+    answer, copy = call.ask_about_repository(), call.copy
+    names = copy.names if answer is None else {it.rfilename for it in answer.siblings}
     patterns = call.among("allow_patterns", "ignore_patterns")
-    wanted = list(client("utils").filter_repo_objects(names, **patterns))
+    wanted = list(client("utils").filter_repo_objects(sorted(names or files_in(copy.ours)), **patterns))
     is_offline = call.given.get("local_files_only") or client("constants").HF_HUB_OFFLINE
     # Only the hub could say that the commit has no such files either.
-    is_in_doubt = answer is None and not wanted and not is_offline
-    lacking = [glob.escape(it) for it in wanted if not (copy.ours / it).exists()]
+    is_in_doubt = names is None and not wanted and not is_offline
+    lacking = [it for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
 
     def add_the_rest() -> str:
-        call.pass_on(copy, **(patterns if is_in_doubt else {"allow_patterns": lacking}))
-        return copy.folder()
+        if not is_offline:
+            call.pass_on(
+                copy, **(patterns if is_in_doubt else {"allow_patterns": [*map(glob.escape, lacking)]})
+            )
+        copy.folder()
+        # With no hub, the client may be content with whatever the user's cache has.
+        if missing := [it for it in lacking if not os.path.exists(f"{folder}/{it}")]:
+            raise incomplete(call.repo, folder, missing)
+        return folder
 
     return add_the_rest if lacking or is_in_doubt else lambda: folder
 
 
+def beside_ours(copy: Copy, name: str, found: Any) -> Any:
+    """For what the client has found, since a file may name others in its folder, as ONNX's do."""
+    with suppress(OSError):
+        if isinstance(found, str) and os.path.exists(link := copy.file(name)):
+            return link
+    return found
+
+
+def incomplete(repo: str, folder: str, missing: list[str]) -> Any:
+    errors = client("errors")
+    cause = (
+        f"Chainload's copy of {repo} lacks {len(missing)} of the files that were asked for, "
+        f"such as {missing[0]}, and the hub cannot be asked; "
+        "publish it with those, or give the command {} in place of the name"
+    )
+    if hasattr(errors, "IncompleteSnapshotError"):
+        return errors.IncompleteSnapshotError(cause, folder)
+    return errors.LocalEntryNotFoundError(cause)
+
+
 def try_to_load_from_cache(call: Call) -> Callable[[], Any]:
-    name, copy = call.given["filename"], call.copy()
-    if copy.gives(name):
+    name, copy = call.given["filename"], call.copy
+    if copy.gives(name) or copy.has_saved(name):
         return functools.partial(str, copy.file(name))
-    return lambda: call.pass_on(copy)
+    if copy.is_absent(name):
+        mark = client("_CACHED_NO_EXIST")
+        return lambda: mark
+    return lambda: beside_ours(copy, name, call.pass_on(copy))
 
 
 def resolve_revision(call: Call) -> Callable[[], Any]:
     if call.pinned:
         raise NotOurs
     call.ask_about_repository()
-    found = client("ResolvedRevision")(call.copy().commit, call.given.get("revision"), call.repo)
+    found = client("ResolvedRevision")(call.copy.commit, call.given.get("revision"), call.repo)
     return lambda: found
 
 
@@ -191,7 +232,7 @@ def wrap(owner: Any, decide: Callable[[Call], Callable[[], Any]]) -> None:
 
 
 def client(name: str) -> Any:
-    is_a_module = name in ("constants", "utils")
+    is_a_module = name in ("constants", "errors", "utils")
     hub = "huggingface_hub"
     return import_module(f"{hub}.{name}") if is_a_module else getattr(import_module(hub), name)
 

@@ -6,12 +6,12 @@ so nothing in it is replaced or deleted but our own links. `hub_links.rs` settle
 
 from __future__ import annotations
 
+import filecmp
 import hashlib
 import json
 import os
-import threading
 from contextlib import suppress
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 from urllib.parse import quote
 
@@ -19,6 +19,8 @@ from urllib.parse import quote
 VARIABLES = "_CHAINLOAD_HUB_"
 # The numbers under which the command itself has its leases.
 HANDED_DOWN = range(100, 116)
+UNASKED = "unasked"
+MOST_COMPARED_BYTES = 4 << 20
 
 
 class Copy:
@@ -29,13 +31,19 @@ class Copy:
         self.revision: str = given["revision"]
         self.commit: str = given["commit"]
         self.lease: list[int] = given["lease"]
+        self.names_file: str | None = given.get("names")
         self.ours = Path(given["directory"])
         self.theirs = Path(cache, folder_name(repo), "snapshots", self.commit)
         key = hashlib.sha256(os.fsencode(f"{self.ours} {self.revision} {self.commit} {cache}")).hexdigest()[
             :16
         ]
         self.links = Path(given["links"], key, folder_name(repo), "snapshots", self.commit)
-        self.surprises = self.links.parent.with_name("surprises")
+        self.notes = self.links.parent.with_name("notes")
+
+    @cached_property
+    def names(self) -> set[str] | None:
+        """All the files of the commit, if the store has listed them."""
+        return set(json.loads(Path(self.names_file).read_bytes())) if self.names_file else None
 
     def is_leased(self) -> bool:
         """A job that the command has submitted has its variables too, but no ancestor with its lease."""
@@ -51,22 +59,44 @@ class Copy:
             except OSError:
                 return False
 
-    def is_at(self, branch: str) -> bool:
-        """By what the hub last told any process of this command, and until then by what `run` was given."""
-        return (branch == self.revision) != (self.surprises / quote(branch, safe="")).exists()
+    def is_at(self, branch: str, heard: str | None) -> bool:
+        """By what the hub last told any process of this command. It has just named `heard`.
 
-    def learn(self, branch: str, commit: str) -> None:
-        note = self.surprises / quote(branch, safe="")
-        if (branch == self.revision) == (commit == self.commit):
-            note.unlink(missing_ok=True)
-        else:
-            note.parent.mkdir(parents=True, exist_ok=True)
-            note.touch()
+        Until the hub has spoken, `run`'s revision is ours. A command that has begun so must not get a mix,
+        so it keeps our commit until it has seen the branch move.
+        """
+        opening, first, last = (self.notes / f"{quote(branch, safe='')}@{it}" for it in range(3))
+        self.notes.mkdir(parents=True, exist_ok=True)
+        for note, word in (opening, heard or UNASKED), (first, heard):
+            with suppress(FileExistsError):
+                if word:
+                    note.symlink_to(word)
+        if heard:
+            relink(last, heard, self.notes)
+        began = str(target_of(opening))
+        now = heard or str(target_of(last) or began)
+        if began == UNASKED and branch == self.revision and now in (UNASKED, str(target_of(first))):
+            return True
+        return now == self.commit
 
     def gives(self, name: str) -> bool:
         """Not if the user has put something else in its place."""
-        is_plain = not {"", ".", ".."} & set(name.split("/"))
-        return is_plain and (self.ours / name).is_file() and not is_altered(self.theirs / name)
+        ours = self.ours / name
+        return is_plain(name) and ours.is_file() and not is_altered(self.theirs / name, ours)
+
+    def has_saved(self, name: str) -> bool:
+        """The user's cache gets such a file only when the command ends."""
+        link = self.links / name
+        return (
+            is_plain(name)
+            and link.is_file()
+            and target_of(link) not in (self.ours / name, self.theirs / name)
+        )
+
+    def is_absent(self, name: str) -> bool:
+        """Whether the commit surely has no such file, and nobody has saved one."""
+        is_unlisted = is_plain(name) and self.names is not None and name not in self.names
+        return is_unlisted and not any((it / name).exists() for it in (self.theirs, self.links))
 
     def file(self, name: str) -> str:
         link = self.links / name
@@ -77,10 +107,11 @@ class Copy:
     def folder(self) -> str:
         """With all that the user's cache has of this commit."""
         theirs = self.theirs
-        self.links.mkdir(parents=True, exist_ok=True)
+        for folder in self.links, self.notes:
+            folder.mkdir(parents=True, exist_ok=True)
         for side, snapshot in ("ours", self.ours), ("theirs", theirs):
             with suppress(FileExistsError):
-                self.surprises.with_name(side).symlink_to(snapshot)
+                self.notes.with_name(side).symlink_to(snapshot)
         for name in {*files_in(self.ours), *files_in(theirs), *files_in(self.links)}:
             link, wanted = self.links / name, (self.ours if self.gives(name) else theirs) / name
             if not os.path.lexists(link):
@@ -91,9 +122,7 @@ class Copy:
                 if not wanted.exists():
                     link.unlink(missing_ok=True)
                 elif target != wanted:
-                    draft = self.links.with_name(f".{os.getpid()}-{threading.get_ident()}")
-                    draft.symlink_to(wanted)
-                    draft.replace(link)
+                    relink(link, wanted, self.notes)
         return str(self.links)
 
 
@@ -101,7 +130,8 @@ def copies_of(repo: str, cache: str) -> list[Copy]:
     copies = (
         parse(value, repo, cache) for name, value in list(os.environ.items()) if name.startswith(VARIABLES)
     )
-    return [it for it in copies if it.is_asked_for and it.is_leased()]
+    # A lease that `--release-when-ready` has given up keeps no folder.
+    return [it for it in copies if it.is_asked_for and it.is_leased() and it.ours.exists()]
 
 
 parse = lru_cache(maxsize=None)(Copy)
@@ -111,12 +141,28 @@ def folder_name(repo: str) -> str:
     return "models--" + repo.replace("/", "--")
 
 
-def is_altered(file: Path) -> bool:
+def is_plain(name: str) -> bool:
+    return not {"", ".", ".."} & set(name.split("/"))
+
+
+def is_altered(file: Path, original: Path) -> bool:
     """What the client has downloaded is a link to a blob, which it had finished writing."""
     target = target_of(file)
     if not file.exists():
         return False
-    return not target or target.parent.name != "blobs" or file.stat().st_mtime > file.lstat().st_mtime
+    found = file.stat()
+    if not target or target.parent.name != "blobs" or found.st_mtime > file.lstat().st_mtime:
+        return True
+    # A later commit links to the same blob, though that has been edited.
+    if found.st_size != original.stat().st_size:
+        return True
+    return found.st_size <= MOST_COMPARED_BYTES and not filecmp.cmp(file, original, shallow=False)
+
+
+def relink(link: Path, target: str | Path, drafts: Path) -> None:
+    draft = drafts / os.urandom(8).hex()
+    draft.symlink_to(target)
+    draft.replace(link)
 
 
 def target_of(link: Path) -> Path | None:

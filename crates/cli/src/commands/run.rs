@@ -25,7 +25,7 @@ use std::{
 };
 
 use chainload_client::{
-    AnyRef, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
+    AnyRef, Arriving, Error, HubCommit, Lease, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
@@ -182,7 +182,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let options = LoadOptions { timeout: time_left(), ..options.clone() };
         let copied = versions.iter().zip(&commits).zip(&models).map(|((version, commit), model)| {
             let found = first_use::hub_name(&version.model).zip(commit.as_ref());
-            (model, found.map(|((repo, _), commit)| format!("hf://{repo}@{commit}")))
+            (model, found.map(|((repo, _), commit)| format!("hf://{repo}@{}", commit.id)))
         });
         match client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not)
         {
@@ -279,7 +279,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn load_by_name(
     command: &mut Command,
     versions: &[Labelled],
-    commits: &[Option<String>],
+    commits: &[Option<HubCommit>],
     leases: &[Lease],
 ) -> Option<Links> {
     let warn = |cause: &dyn std::fmt::Display| {

@@ -8,6 +8,14 @@ use crate::{
     protocol::{Reply, Request},
 };
 
+/// The commit at the hub that a version was taken from.
+#[derive(Clone, Debug)]
+pub struct HubCommit {
+    pub id: String,
+    /// All that it has, of which the version may have only some. `None` if the store does not say.
+    pub files: Option<Vec<String>>,
+}
+
 impl Client {
     /// The one version that `short` can mean. A whole digest needs no agent.
     pub fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Error> {
@@ -55,12 +63,12 @@ impl Client {
         name: &AnyRef,
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
-    ) -> Result<(ModelRef, Option<String>), Error> {
+    ) -> Result<(ModelRef, Option<HubCommit>), Error> {
         let mut found = None;
         let model = resolve_any_by(name, Asker::Reader, |request| {
             let mut reply = self.ask_retrying(&request, timeout, on_progress)?;
-            if let Reply::Resolved { commit, .. } = &mut reply {
-                found = commit.take();
+            if let Reply::Resolved { commit, commit_files, .. } = &mut reply {
+                found = commit.take().map(|id| HubCommit { id, files: commit_files.take() });
             }
             Ok(reply)
         })?;

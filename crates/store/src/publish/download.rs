@@ -77,7 +77,7 @@ impl Store {
         let folder = new_folder_for(name)?;
         self.objects()?;
         let url = naming.url();
-        let (exact, blobs) = self.sources.downloads(url, selection).await?;
+        let (exact, blobs, hub_names) = self.sources.downloads(url, selection).await?;
         let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
         let job = Job::of(total);
         self.try_a_write(&job).await?;
@@ -116,7 +116,7 @@ impl Store {
         if outcome.is_err() {
             self.discard(&copy.folder).await;
         }
-        let (path, origin) = (copy.folder.clone(), Some((naming.clone(), exact)));
+        let (path, origin) = (copy.folder.clone(), Some((naming.clone(), exact, hub_names)));
         let (attributes, private) = Default::default();
         Ok(Upload { path, manifest: outcome?, attributes, origin, source: Source::FIXED, private })
     }

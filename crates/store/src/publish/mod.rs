@@ -73,8 +73,10 @@ impl Store {
             }
             index(&upload.path).await?
         };
-        let Some((naming, exact)) = &upload.origin else { return Ok(model) };
-        job.run(self.note_origins(naming, exact, &model)).await.map_err(|it| it.after_publishing(&model))
+        let Some((naming, exact, hub_names)) = &upload.origin else { return Ok(model) };
+        job.run(self.note_origins(naming, exact, hub_names, &model))
+            .await
+            .map_err(|it| it.after_publishing(&model))
     }
 
     /// The URL that servers go by comes last, so that no failure follows its move.
@@ -82,8 +84,10 @@ impl Store {
         &self,
         naming: &Naming,
         exact: &str,
+        hub_names: &[String],
         model: &ModelRef,
     ) -> Result<ModelRef, StoreError> {
+        self.keep_names(exact, hub_names, model).await?;
         let of_exact = Naming::incidental(exact)?;
         if of_exact.url() != naming.url() {
             self.note_origin(&of_exact, exact, model).await?;
@@ -229,7 +233,7 @@ impl Store {
         let lookout = job.run(Lookout::post(self)).await?;
         let beside = Beside { source, listed: &[], attributes: &Default::default(), copied_from: None };
         let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
-        job.run(self.note_origins(&naming, &listing.folder, &model))
+        job.run(self.note_origins(&naming, &listing.folder, &listing.hub_names, &model))
             .await
             .map_err(|it| it.after_publishing(&model))
     }

@@ -46,8 +46,8 @@ pub struct Upload {
     /// What the folder held. The copy is published only if it reads back the same.
     pub(super) manifest: Manifest,
     pub(super) attributes: Attributes,
-    /// The URL that it came from, if any, and that of its commit or digest.
-    pub(super) origin: Option<(Naming, String)>,
+    /// The URL that it came from, if any, that of its commit or digest, and all that commit's names.
+    pub(super) origin: Option<(Naming, String, Vec<String>)>,
     pub(super) source: Source,
     /// The files and folders of a local source that not everyone may read.
     pub(super) private: Vec<(String, Access)>,

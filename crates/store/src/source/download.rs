@@ -30,21 +30,23 @@ pub(super) enum Content {
 }
 
 impl Sources {
-    /// With the URL of the one commit or digest that they belong to. Layers come in their image's order.
+    /// With the URL of the one commit or digest that they belong to, and [all that commit's names](super::listing::Listing).
+    /// Layers come in their image's order.
     pub async fn downloads(
         &self,
         url: &str,
         selection: &Selection,
-    ) -> Result<(String, Vec<Download>), StoreError> {
+    ) -> Result<(String, Vec<Download>, Vec<String>), StoreError> {
         if !url.starts_with("hf://") {
-            return url.parse::<Artifact>()?.downloads(self, selection).await;
+            let (exact, layers) = url.parse::<Artifact>()?.downloads(self, selection).await?;
+            return Ok((exact, layers, Vec::new()));
         }
         let listing = url.parse::<Revision>()?.list(&self.web).await?;
         let downloads = listing.blobs.into_iter().filter_map(|mut blob| {
             let content = Content::File(blob.files.pop().filter(|it| selection.takes(&it.name))?.name);
             Some(Download { path: blob.path, size: blob.size, checksum: blob.checksum, content })
         });
-        Ok((listing.folder, downloads.collect()))
+        Ok((listing.folder, downloads.collect(), listing.hub_names))
     }
 
     /// Sends all its bytes in order, with this many requests under way. It stops if nobody listens.

@@ -94,7 +94,8 @@ impl Revision {
         if let Some(folder) = folders.iter().find(|it| !filled.contains(it.as_str())) {
             return Err(unsound(format!("is cut short: it lacks what is in {folder}")));
         }
-        Ok(Listing { folder: commit.to_string(), blobs })
+        let hub_names = blobs.iter().flat_map(|blob| &blob.files).map(|file| file.name.clone()).collect();
+        Ok(Listing { folder: commit.to_string(), blobs, hub_names })
     }
 
     /// The commit that it leads to now, and the names of its files.

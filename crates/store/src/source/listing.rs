@@ -9,6 +9,8 @@ use crate::{Location, StoreError};
 pub struct Listing {
     pub folder: String,
     pub blobs: Vec<Blob>,
+    /// Every file of a hub's commit, whether it is chosen or not. A registry gives none.
+    pub hub_names: Vec<String>,
 }
 
 /// What a source has one checksum for: a file, or an archive of them.

@@ -14,7 +14,7 @@ use std::{
     process::Command,
 };
 
-use chainload_client::Lease;
+use chainload_client::{HubCommit, Lease};
 use chainload_model::Digest;
 
 use super::hub_links::{FOR_THE_HOME, Links};
@@ -37,16 +37,21 @@ const FILES: [(&str, &str); 4] = with_text![
 pub struct Snapshot<'a> {
     pub repo: &'a str,
     pub revision: &'a str,
-    pub commit: &'a str,
+    pub commit: &'a HubCommit,
     pub lease: &'a Lease,
 }
 
 pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<Links> {
+    // A variable is too small for them.
+    let list =
+        |it: &Snapshot| Some((names_file(it.commit), serde_json::to_string(it.commit.files.as_ref()?).ok()?));
+    let lists = Vec::from_iter(snapshots.iter().filter_map(list));
     let elsewhere = || {
         let name = format!("{FOLDER}-{}", rustix::process::geteuid().as_raw());
-        install(chainload_paths::own_folder_in(&env::temp_dir(), &name)?)
+        install(chainload_paths::own_folder_in(&env::temp_dir(), &name)?, &lists)
     };
-    let at_home = within(Some(FOR_THE_HOME), || install(users_folder()?.with_file_name(FOLDER)));
+    let same = lists.clone();
+    let at_home = within(Some(FOR_THE_HOME), move || install(users_folder()?.with_file_name(FOLDER), &same));
     let (folder, hook) = at_home.and_then(Result::ok).map_or_else(elsewhere, Ok)?;
     let links = Links(folder.join(chainload_paths::unguessable()?));
     // To Python, an empty entry is the working directory.
@@ -59,7 +64,8 @@ pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<Li
         let orders = serde_json::json!({
             "repo": repo,
             "revision": revision,
-            "commit": commit,
+            "commit": commit.id,
+            "names": commit.files.as_ref().map(|_| serde_json::to_value(hook.join(names_file(commit)))).transpose()?,
             "directory": serde_json::to_value(lease.path())?,
             "lease": (number, lock.st_dev, lock.st_ino),
             "links": serde_json::to_value(&links.0)?,
@@ -72,11 +78,16 @@ pub fn apply(command: &mut Command, snapshots: &[Snapshot]) -> anyhow::Result<Li
 }
 
 /// Returns `folder` and the hook's own, which other releases do not share.
-fn install(folder: PathBuf) -> anyhow::Result<(PathBuf, PathBuf)> {
+fn install(folder: PathBuf, lists: &[(String, String)]) -> anyhow::Result<(PathBuf, PathBuf)> {
     let hook = folder.join(format!("hook-{}", Digest::of(FILES.map(|it| it.1).concat().as_bytes()).short()));
     FILES.iter().try_for_each(|(name, text)| write_if_different(&hook.join(name), text))?;
+    lists.iter().try_for_each(|(name, text)| write_if_different(&hook.join(name), text))?;
     rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK)?;
     Ok((folder, hook))
+}
+
+fn names_file(commit: &HubCommit) -> String {
+    format!("commits/{}.json", Digest::of(commit.id.as_bytes()).short())
 }
 
 fn write_if_different(path: &Path, text: &str) -> io::Result<()> {

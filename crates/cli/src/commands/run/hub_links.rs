@@ -38,13 +38,16 @@ impl Links {
             let [ours, theirs] = ["ours", "theirs"].map(|it| copy.join(it));
             for snapshot in entries(&copy.join("snapshots")).into_iter().flatten() {
                 if let (Ok(ours), Ok(theirs)) = (ours.read_link(), theirs.read_link()) {
-                    settle(&snapshot, &ours, &theirs, is_over);
+                    // A program may also save beside the snapshot, as to its path with an ending.
+                    let name = snapshot.file_name().expect("it is an entry");
+                    let ours = if theirs.ends_with(name) { ours } else { ours.with_file_name(name) };
+                    settle(&snapshot, &ours, &theirs.with_file_name(name), is_over);
                 }
             }
             if is_over {
-                let notes = entries(&copy.join("surprises")).into_iter().flatten();
+                let notes = entries(&copy.join("notes")).into_iter().flatten();
                 notes.chain([ours, theirs]).for_each(|it| _ = fs::remove_file(it));
-                _ = [copy.join("surprises"), copy.join("snapshots"), copy].map(fs::remove_dir);
+                _ = [copy.join("notes"), copy.join("snapshots"), copy].map(fs::remove_dir);
             }
         }
         if is_over {

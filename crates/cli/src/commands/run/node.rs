@@ -8,7 +8,7 @@ use std::{
 };
 
 use chainload_client::{
-    AnyRef, Client, DEFAULT_SOCKET, Error, ModelRef, Progress, Refusal, RefusalKind, Stage,
+    AnyRef, Client, DEFAULT_SOCKET, Error, HubCommit, ModelRef, Progress, Refusal, RefusalKind, Stage,
 };
 use nix::errno::Errno;
 
@@ -21,7 +21,6 @@ use crate::{
     exit, output,
     own_agent::{OwnAgent, home::Home, minder::Minder, own_store},
     progress::Meter,
-    secret::SHARED_MEMORY,
     units,
 };
 
@@ -104,7 +103,7 @@ impl Node {
         name: &AnyRef,
         time_left: impl Fn() -> Option<Duration>,
         meter: &mut Meter,
-    ) -> anyhow::Result<(ModelRef, Option<String>)> {
+    ) -> anyhow::Result<(ModelRef, Option<HubCommit>)> {
         let (client, store, is_own_store) = (self.client.clone(), self.store.clone(), self.is_own_store);
         let is_empty = |folder: &String| {
             let folder = folder.clone();
@@ -143,9 +142,7 @@ impl Node {
     /// Nobody else would restart an agent of our own, or make room for it.
     pub fn follow(&mut self, progress: &Progress) {
         let missing_bytes = progress.total_bytes.saturating_sub(progress.held_bytes);
-        let is_full =
-            || rustix::fs::statvfs(SHARED_MEMORY).is_ok_and(|it| it.f_bavail * it.f_frsize < missing_bytes);
-        if progress.stage == Stage::Queued && self.own_agent.is_some() && is_full() {
+        if progress.stage == Stage::Queued && self.own_agent.is_some() && Home::lacks_room(missing_bytes) {
             within(Some(FOR_A_GLANCE), Home::end_all_unused);
         }
         if let (Stage::Connecting, Some(agent)) = (progress.stage, &mut self.own_agent)

@@ -54,7 +54,7 @@ impl Artifact {
         let (blobs, changes): (_, Vec<_>) = blobs.buffered(LAYERS_IN_FLIGHT).try_collect().await?;
         tree::check(changes, selection)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {self}: {cause}")))?;
-        Ok(Listing { folder, blobs })
+        Ok(Listing { folder, blobs, hub_names: Vec::new() })
     }
 
     pub async fn downloads(

@@ -1,0 +1,12 @@
+# E501. After `--release-when-ready`, `snapshot_download` returns an empty folder
+Status: fixed
+
+**Found by** a separate test of the clients, by a model. 0.4.0 does not have it.
+
+**How it showed.** The lease had been given up, and the user's own agent had left. Offline, the call then succeeded with no files.
+
+**Cause.** The hook counts a weak lease as a lease, and took the files of a folder that had gone for the whole commit.
+
+**Fix.** A copy whose folder has gone answers nothing, so the client does as it would without `run`. The hook also goes by [the commit's own names](E400-snapshot-lacks-files-while-the-hub-fails.md) now.
+
+**Test.** `test_a_copy_that_has_gone_answers_nothing`.
