@@ -177,6 +177,7 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Mending 0.4.0
 
+- [cost-of-0.5.0](cost-of-0.5.0.md): The restart of 400 servers, in turn with 0.4.0.
 - [testing-the-fixes-at-the-limits](testing-the-fixes-at-the-limits.md): What separate tests found in those changes, and in their mends.
 - [slots](slots.md): Keeping both limits on storage true.
 - [a-refusal-ends-one-part](a-refusal-ends-one-part.md): Why refusals are kept by part, and not by file.

@@ -22,7 +22,7 @@ What remains is to decide when nobody can help. These options were weighed on pa
 Lenders needed a change too. They were sent a path that the borrower had looked up, so a borrower with no storage could
 not borrow, and they did not lend manifests. They now look the version up themselves, and withdraw when their own storage fails.
 
-On the referee's 16 nodes, over three seeds on a busy machine, the slowest wait was 7.0 to 7.5 s with two nodes denied,
+On an outside judge's 16 nodes, over three seeds on a busy machine, the slowest wait was 7.0 to 7.5 s with two nodes denied,
 four unmounted or a rack stale (floor 6.4 s), and 10.4 to 10.8 s with 12 of 16 denied (floor 10 s). Storage was read at
 most 1.09 times. A source that was bad for everyone failed every load after 0.22 to 0.28 copies.
 
@@ -49,7 +49,7 @@ could disagree about it.
 
 The `views` family denies storage, or makes it stale, for a host, a rack, a random half, all but one, the planner or the
 heads. It also sets clocks ahead. Its judge demands that a failed load's own host saw the fault, and that, with no other
-fault in the seed, no load fails while any sound host is running. The first fix passed every older seed and both referee
+fault in the seed, no load fails while any sound host is running. The first fix passed every older seed and both outside
 scenarios, and still had these:
 
 | seeds | what happened | fix |

@@ -49,14 +49,14 @@ tiers:
     # An upgrade may raise this only by what every node has free: see resources.mayPreempt.
     gibibytes: null
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
-    # Set mount to false if the node does that itself. The pins go in `state`, beside this folder,
+    # Set mount to false if the node does that itself. A spare list of pins goes in `state`, beside this folder,
     # so its parent must outlast a reboot: with the disk tier on, `pin` is refused if that is a tmpfs.
     hostPath: /var/lib/chainload/ram
     mount: true
     # Add noswap on Linux 6.4 and later, if nodes have swap.
     mountOptions: huge=within_size
   disk:
-    # 0 turns it off. Agents still remember their pins and peers there, so it must outlast a reboot.
+    # 0 turns it off. Agents still keep their state, with their pins and peers, there, so it must outlast a reboot.
     gibibytes: 2000
     hostPath: /var/cache/chainload
 
@@ -66,7 +66,7 @@ socket:
   group: 7400
 
 gate:
-  # A small privileged pod on each node. Without it, volumes and `run --early` wait for all the weights.
+  # A small privileged pod on each node. Without it, even `run --early` and volumes with `early` wait for all the weights.
   enabled: true
   # When that pod is deleted, it first waits this long at most for the loads that servers have started on.
   drainSeconds: 600

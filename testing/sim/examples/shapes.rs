@@ -103,7 +103,7 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     ]
 }
 
-/// The referee's scenarios that are about forwarding, and 4 MiB chunks at true rates.
+/// The benchmarks' scenarios that are about forwarding, and 4 MiB chunks at true rates.
 fn restarts(seed: u64) -> Vec<(&'static str, Scenario)> {
     let mut rng = fastrand::Rng::with_seed(seed);
     let sized =

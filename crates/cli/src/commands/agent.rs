@@ -67,7 +67,7 @@ pub struct Args {
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     pub socket: PathBuf,
-    /// This node's own folder, which keeps its pins, the fleet's record and its peers across reboots [default: in /var/lib/chainload/state for a socket under /run, or beside the socket; with a disk tier, peers go under --disk-dir]
+    /// This node's own folder, which keeps its pins, the fleet's record and its peers across reboots [default: for a socket under /run, in /var/lib/chainload/state, or ~/.local/state/chainload/state for another user; otherwise beside the socket; with a disk tier, peers go under --disk-dir]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     // Lets a node with no disk pin. Off, since a reboot then loses pins that were confirmed. Turn it on where the node has no
