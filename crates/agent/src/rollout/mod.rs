@@ -51,6 +51,8 @@ const LEAST_REST: Duration = Duration::from_secs(5);
 const MOST_REST: Duration = Duration::from_secs(60);
 /// Readers and operators change the cache without a word to us.
 const BETWEEN_PLANS: Duration = Duration::from_secs(1);
+/// How long loads wait for pins to be released, since that writes to a disk, which may hang.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A search for a manifest starts a session here and on the planners, which lasts for seconds even if the digest is
 /// made up. So rollouts start no more than one local user may: this many at once, and then ten a second.
 const SEARCH_BURST: usize = 128;
@@ -179,24 +181,30 @@ impl Rollouts {
     }
 
     async fn follow_the_plan(self: &Arc<Self>) {
-        let mut tasks = HashMap::new();
+        let (mut tasks, mut awaiting, mut releasing_since) = (HashMap::new(), Vec::new(), None);
         loop {
             let has_any = !self.ours.lock().is_empty();
             tokio::select! {
                 () = self.news.notified() => {}
                 () = sleep(BETWEEN_PLANS), if has_any => {}
             }
+            awaiting.append(&mut self.awaiting_a_plan.lock());
             if self.is_known.load(Relaxed) {
                 let ours = self.ours.lock().clone();
                 self.plan_pins(&ours);
             }
-            let _awaiting = std::mem::take(&mut *self.awaiting_a_plan.lock());
             let mut earlier = std::mem::take(&mut tasks);
             for ours in self.replan() {
                 let begin = || AbortOnDropHandle::new(tokio::spawn(self.clone().stage(ours.clone())));
                 let key = (ours.rollout.id.clone(), ours.heard);
                 let running = earlier.remove(&key).filter(|it: &AbortOnDropHandle<()>| !it.is_finished());
                 tasks.insert(key, running.unwrap_or_else(begin));
+            }
+            // A load that began now would evict others, and spare a version that is about to lose its pin.
+            releasing_since =
+                self.has_pins_to_release().then(|| releasing_since.unwrap_or_else(Instant::now));
+            if releasing_since.is_none_or(|it| it.elapsed() > RELEASE_TIMEOUT) {
+                awaiting.clear();
             }
         }
     }
@@ -256,13 +264,24 @@ impl Rollouts {
     }
 
     /// A declared version that was displaced comes back once that evicts nothing, so it never fights a reader.
-    /// One that is to be pinned need not wait, as the pin ends the fight.
+    /// One that is to be pinned need not wait, as the pin ends the fight. Nor need one that a higher rollout may have
+    /// displaced, once that has ended: what lies below it must then give way.
     fn bring_one_back(&self, ours: &[Arc<Ours>]) {
         if ours.iter().all(|it| it.rollout.declared.is_none()) {
             return;
         }
         let (standings, usage) = (self.standings(ours), self.cache.manage().usage());
         let granules = self.cache.manage().capacity().granules;
+        let mut rivals = 0;
+        for (it, standing) in ours.iter().zip(&standings) {
+            let mut state = it.state.lock();
+            if !standing.is_displaced() {
+                state.rivals = rivals;
+            } else if it.rollout.declared.is_some() && rivals < state.rivals {
+                state.outcome.take_if(|it| it.is_ok());
+            }
+            rivals += usize::from(standing.is_under_way());
+        }
         let is_due = |it: &Standing| {
             it.rollout.declared.is_some()
                 && it.is_displaced()

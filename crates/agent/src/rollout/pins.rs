@@ -53,12 +53,11 @@ impl Rollouts {
         let mut declared = Vec::from_iter(ours.iter().filter(|it| it.rollout.declared.is_some()).cloned());
         if declared.iter().any(|it| it.rollout.pin) {
             let (standings, mut caps) = (self.standings(&declared), self.caps());
-            // A pin that only an earlier declaration has asked for is about to be released.
-            let mut pins = self.cache.manage().operators_pins();
+            // These never give way, be they declared too or not.
+            let pins = self.cache.manage().operators_pins();
             // Only the pins go by the disk's real room. It changes, so no rollout is refused for it.
             let short_disk = self.cache.manage().short_disk();
             caps.disk_bytes = short_disk.as_ref().map_or(caps.disk_bytes, |it| it.cap_bytes);
-            declared.iter().for_each(|it| _ = pins.remove(&it.rollout.model.digest));
             let copies = self.cache.manage().versions().into_iter();
             for copy in copies.filter(|it| pins.contains(&it.model.digest)) {
                 for (tier, bytes) in copy.tiers {
@@ -81,7 +80,11 @@ impl Rollouts {
             let (mut owners, mut wants) = (Vec::new(), Vec::new());
             for (place, it) in standings.iter().enumerate() {
                 let attempt = if comes_again(it) { Attempt::Unfinished } else { it.want().attempt };
-                for want in [Want { attempt, ..it.want() }].into_iter().chain(it.pinned_wants()) {
+                let own = match pins.contains(&it.rollout.model.digest) {
+                    true => Vec::from_iter(it.want_beyond_its_copy().map(|it| Want { attempt, ..it })),
+                    false => [Want { attempt, ..it.want() }].into_iter().chain(it.pinned_wants()).collect(),
+                };
+                for want in own {
                     owners.push(place);
                     wants.push((want, it.slack(granules)));
                 }
@@ -96,6 +99,10 @@ impl Rollouts {
         }
         declared.retain(|it| it.rollout.pin && it.state.lock().keeps_out.is_none());
         self.to_pin.send_replace(Some(declared));
+    }
+
+    pub(super) fn has_pins_to_release(&self) -> bool {
+        self.cache.manage().declared_pins().into_iter().any(|it| !self.keeps_pinned(it))
     }
 
     /// Never returns.
@@ -164,6 +171,7 @@ impl Rollouts {
         let unpin =
             move |it: Manager| if it.declared_pins().contains(&digest) { it.unpin(digest) } else { Ok(()) };
         let outcome = self.change_pin(digest, Wish::Remove, unpin).await;
+        outcome.iter().for_each(|()| self.news.notify_one());
         outcome.inspect_err(|error| warn!(%digest, %error, "cannot release a declared pin")).is_ok()
     }
 

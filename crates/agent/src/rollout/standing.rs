@@ -50,6 +50,8 @@ pub struct State {
     pub pin: Option<Result<(), Refusal>>,
     /// A higher declaration that its pin could keep out, and so it has none.
     pub keeps_out: Option<ModelRef>,
+    /// How many higher rollouts were under way at the last plan that did not find it displaced.
+    pub rivals: usize,
 }
 
 #[derive(Clone)]
@@ -148,6 +150,10 @@ impl<'a> Standing<'a> {
         }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.state.outcome.is_none() && self.state.yields_to.is_none()
+    }
+
     pub fn is_displaced(&self) -> bool {
         matches!(self.state.outcome, Some(Ok(()))) && !self.is_whole()
     }
@@ -177,6 +183,15 @@ impl<'a> Standing<'a> {
             is_whole: true,
             ..self.want()
         })
+    }
+
+    /// For a version whose copies are counted apart, as an operator has pinned it. `None` if it needs no more.
+    pub fn want_beyond_its_copy(&self) -> Option<Want<'_>> {
+        let is_all = self.state.part.as_ref().is_some_and(|it| it.1.is_whole());
+        let is_its = |tier| self.rollout.tier.map_or(tier != Tier::Disk, |it| it == tier);
+        let tiers = self.copy.iter().filter(|_| is_all).flat_map(|it| &it.tiers);
+        let (want, held) = (self.want(), tiers.filter(|it| is_its(it.0)).map(|it| it.1).sum());
+        (!want.is_whole).then(|| Want { total_bytes: want.total_bytes.saturating_sub(held), ..want })
     }
 
     pub fn want(&self) -> Want<'_> {

@@ -14,6 +14,13 @@ fn apply(cluster: &Cluster, text: &str) -> Result<(i32, String)> {
     outcome(cluster, 0, &["apply", file.to_str().unwrap(), "--timeout=60"])
 }
 
+/// Waits for no node.
+fn declare(cluster: &Cluster, text: &str) -> Result<()> {
+    let file = cluster.log_dir.join("models.toml");
+    std::fs::write(&file, text)?;
+    printed(cluster, 0, &["apply", file.to_str().unwrap(), "--detach"]).map(drop)
+}
+
 fn gauge(cluster: &Cluster, state: &str) -> String {
     let metrics = http(cluster.nodes[0].metrics_addr, "GET /metrics", "").unwrap();
     let line = metrics.lines().find(|it| it.starts_with("chainload_wanted_versions") && it.contains(state));
@@ -373,13 +380,64 @@ fn a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it() -> Result<
     for model in [&low, &high] {
         printed(&cluster, 0, &["prefetch", &model.reference, "--tier=disk"])?;
     }
-    let on_disk = format!("[[models]]\nmodel = '{}'\ntier = 'disk'\n", large.reference);
+    let on_disk = unpinned(&large) + "tier = 'disk'\n";
     let (code, said) =
         apply(&cluster, &format!("{}tier = 'disk'\n{on_disk}{}", pinned(&[&high]), pinned(&[&low])))?;
     wait_until("both are pinned", || {
         [&high, &low].iter().all(|it| cached(&cluster, 0, it)["pinned"] == true)
     })?;
     assert!(code != 0 && said.contains("it does not fit beside a@"), "{said}");
+    Ok(())
+}
+
+fn unpinned(model: &Model) -> String {
+    format!("[[models]]\nmodel = '{}'\n", model.reference)
+}
+
+#[test]
+fn an_operators_pin_has_its_room_whatever_its_place_in_the_file() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 10_500_000, disk: 0 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [small, kept, low] = [("a", 2), ("b", 4), ("c", 5)]
+        .map(|(name, mb)| cluster.publish(name, Shape::of(mb * 1_000_000)).unwrap());
+    printed(&cluster, 0, &["prefetch", &kept.reference])?;
+    printed(&cluster, 0, &["pin", &kept.reference])?;
+    assert_eq!(apply(&cluster, &pinned(&[&low, &kept]))?.0, 0);
+    declare(&cluster, &pinned(&[&small, &low, &kept]))?;
+    wait_until("the first is pinned", || cached(&cluster, 0, &small)["pinned"] == true)?;
+    assert_eq!(cached(&cluster, 0, &kept)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn a_new_version_evicts_the_old_one_and_no_other_declared_model() -> Result<()> {
+    // The old pin is released in a race with the new version's load, which one node in several lost.
+    let tiers = Tiers { accel: 0, ram: 10_500_000, disk: 0 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[8]) })?;
+    let (versions, adapter) =
+        (["a", "b"].map(|it| llama(&cluster, it, 5_000_000)), cluster.publish("c", Shape::of(1_000_000))?);
+    for version in versions.iter().cycle().take(5) {
+        let (code, said) = apply(&cluster, &(pinned(&[version]) + &unpinned(&adapter)))?;
+        assert_eq!(code, 0, "{said}");
+    }
+    assert!(cluster.all().all(|node| !cluster.nodes[node].log().contains("evicted model=c@")));
+    Ok(())
+}
+
+#[test]
+fn a_declared_model_that_a_higher_one_displaces_comes_back_at_the_cost_of_others() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 9_000_000, disk: 0 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [high, low, other] = [("a", 3), ("b", 2), ("c", 5)]
+        .map(|(name, mb)| cluster.publish(name, Shape::of(mb * 1_000_000)).unwrap());
+    assert_eq!(apply(&cluster, &unpinned(&low))?.0, 0);
+    let server = cluster.load(0, &other)?;
+    server.served()?;
+    declare(&cluster, &(unpinned(&high) + &unpinned(&low)))?;
+    wait_until("the higher one is staged", || cached(&cluster, 0, &high)["ready"] == true)?;
+    drop(server);
+    wait_until("the lower one is back", || cached(&cluster, 0, &low)["ready"] == true)?;
+    assert_eq!(cached(&cluster, 0, &high)["ready"], true);
     Ok(())
 }
 
