@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** Idle agents gave way only once a load had failed. This agent could not even write its pid, or its log.
 
-**Fix.** They also give way before an agent starts with under 1 MiB free. If it still cannot start, `run` says that `/dev/shm` is full.
+**Fix.** They also give way before an agent starts with under 1 MiB free. If it still cannot start, and has no log, `run` names a full `/dev/shm` as the likely cause.
 
 **Test.** `test_so_it_does_when_no_byte_is_free_and_else_the_job_says_why_it_fails`.

@@ -138,11 +138,12 @@ impl OwnAgent {
             }
             self.started = None;
             if status.ok().flatten().and_then(|it| it.code()).is_some_and(|it| it != 0) {
-                // Its log lies there too.
-                let full = Home::lacks_room(TO_START_BYTES).then(|| format!("{SHARED_MEMORY} is full"));
-                let said = fs::read_to_string(self.home.log()).ok().map(|it| it.trim().to_owned());
-                let causes = Vec::from_iter(said.into_iter().chain(full).filter(|it| !it.is_empty()));
-                bail!("its agent cannot start: {}", causes.join("; "));
+                match fs::read_to_string(self.home.log()).unwrap_or_default().trim() {
+                    "" => bail!(
+                        "its agent cannot start, and has written no log, as when {SHARED_MEMORY} is full"
+                    ),
+                    said => bail!("its agent cannot start: {said}"),
+                }
             }
         }
         self.home.take_seat()?.map_or(Ok(false), |seat| self.start(seat).map(|()| true))

@@ -56,7 +56,7 @@ impl Held {
     }
 
     fn judge(&self, each: impl Fn(&Lease) -> Result<(), Error>) -> Result<(), Error> {
-        let verdict = self.leases.all().iter().try_for_each(|it| each(it));
+        let verdict = judge_those_that_stay(|| self.leases.all(), each);
         self.minder.iter().for_each(|it| it.follow(verdict.is_ok()));
         verdict
     }
@@ -184,6 +184,15 @@ impl Drop for Held {
     }
 }
 
+/// The files of a lease that a thread has ended meanwhile may rightly be gone.
+fn judge_those_that_stay<T, E>(
+    all: impl Fn() -> Vec<Arc<T>>,
+    each: impl Fn(&T) -> Result<(), E>,
+) -> Result<(), E> {
+    let stays = |lease| all().iter().any(|it| Arc::ptr_eq(it, lease));
+    all().iter().try_for_each(|it| each(it).or_else(|error| if stays(it) { Err(error) } else { Ok(()) }))
+}
+
 fn is_in_a_dead_gate(path: &Path) -> bool {
     let fails = |path: &Path| matches!(statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED));
     let ((tell, answer), owned) = (mpsc::channel(), path.to_owned());
@@ -235,5 +244,17 @@ impl Release {
         let is_the_word =
             |_| self.socket.recv(&mut said).ok().map(|len| said[..len] == *self.word.as_bytes());
         (0..MESSAGES_PER_LOOK).map_while(is_the_word).any(|it| it)
+    }
+}
+
+#[test]
+fn a_lease_that_ends_while_it_is_looked_at_fails_nothing_and_hides_no_other() {
+    for (leases, verdict) in [(vec!["ends"], Ok(())), (vec!["ends", "stays"], Err("stays"))] {
+        let all = Mutex::new(Vec::from_iter(leases.into_iter().map(Arc::new)));
+        let fail = |lease: &&'static str| {
+            all.lock().retain(|it| **it != "ends");
+            Err(*lease)
+        };
+        assert_eq!(judge_those_that_stay(|| all.lock().clone(), fail), verdict);
     }
 }
