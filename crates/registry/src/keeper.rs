@@ -114,6 +114,17 @@ impl Keeper {
         Ok(self.state().replica.record().wishes())
     }
 
+    /// One request, since every node of a cold start makes it. A new fleet's first record is left to [`Self::repair`].
+    pub async fn refresh(&self) -> Result<(), RegistryError> {
+        let text = self.driver.read().await?.text;
+        self.hear(&text);
+        // The note of the loss is numbered above what was lost.
+        if text.is_empty() && self.fleet().is_some() {
+            self.edit(|_| ()).await?;
+        }
+        Ok(())
+    }
+
     /// An edit is planned again only if it surely was not written, or it might undo a later one.
     pub async fn edit<T>(&self, plan: impl Fn(&mut Edit) -> T) -> Result<T, RegistryError> {
         for race in 1..=MOST_RACES {
@@ -299,4 +310,18 @@ impl Keeper {
 
 pub(crate) fn date() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_load_on_a_blank_node_does_not_race_to_write_the_first_record() -> Result<(), RegistryError> {
+    let folder = tempfile::tempdir().unwrap();
+    let driver = Arc::new(crate::directory::Directory::open(folder.path().into())?);
+    let [loader, writer] = [(); 2].map(|()| Keeper::new(driver.clone(), Security::default(), None, None));
+    loader.refresh().await?;
+    assert_eq!(driver.read().await?.text, "");
+    writer.edit(|it| it.put("order".into(), true.into(), None)).await?;
+    loader.refresh().await?;
+    assert!(loader.with_record(Record::wishes).contains_key("order"));
+    Ok(())
 }

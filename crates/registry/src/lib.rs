@@ -209,6 +209,11 @@ impl Registry {
         self.0.keeper.read().await
     }
 
+    /// Hears the record as it is now, if there is one. It looks for no earlier release's rollouts.
+    pub async fn refresh_wishes(&self) -> Result<(), RegistryError> {
+        self.0.keeper.refresh().await
+    }
+
     /// Changes the record. `plan` may be called many times, and the last counts: it has seen every edit before it.
     pub async fn edit<T>(&self, plan: impl Fn(&mut Edit) -> T) -> Result<T, RegistryError> {
         self.0.keeper.edit(plan).await

@@ -149,7 +149,7 @@ impl Marks {
             && self.me.trusts_the_record
             && !commands(&Wanted::default()).is_empty();
         if !(has_any && wanted::edit(&self.registry, keep).await.is_ok())
-            && self.registry.read_wishes().await.is_err()
+            && self.registry.refresh_wishes().await.is_err()
         {
             sleep(BETWEEN_TRIES).await;
             return false;
