@@ -139,7 +139,9 @@ def test_more_versions_start_early_than_the_agent_has_descriptors_for(
     assert [(it.stdout.read(), it.wait()) for it in runs] == [(str(it), 0) for it in range(36)]
 
 
-def test_no_wait_does_not_queue_behind_its_users_waiting_sets(cluster: Cluster) -> None:
+@contextlib.contextmanager
+def beside_waiting_sets(cluster: Cluster) -> Iterator[tuple[Agent, str, str]]:
+    """An agent whose queued loads have all of this user's `--with` versions, and two cold ones that fit."""
     agent = cluster.add_agent(ram_size="6MB")
     served, large = (cluster.publish(it, {"w": os.urandom(3 << 20)}) for it in "ab")
     [cold, *small] = (cluster.publish(f"l{it}", {"w": bytes([it])}) for it in range(32))
@@ -148,7 +150,22 @@ def test_no_wait_does_not_queue_behind_its_users_waiting_sets(cluster: Cluster) 
             client = waiting.enter_context(send(agent, op="load", model=large, **{"with": small}))
             said = next(it for it in client.makefile() if "space" in it or "other loads" in it)
         assert "this user's other loads" in said
-        assert run(agent, cold, f"--with=x={small[0]}", "--no-wait") == 0
+        yield agent, cold, small[0]
+
+
+def test_no_wait_does_not_queue_behind_its_users_waiting_sets(cluster: Cluster) -> None:
+    with beside_waiting_sets(cluster) as (agent, cold, small):
+        assert run(agent, cold, f"--with=x={small}", "--no-wait") == 0
+
+
+def test_nor_does_any_other_set_that_fits(cluster: Cluster) -> None:
+    with (
+        beside_waiting_sets(cluster) as (agent, cold, small),
+        send(agent, op="load", model=cold, **{"with": [small]}) as client,
+    ):
+        said = next(it for it in client.makefile() if '"progress"' not in it or "other loads" in it)
+        with known_bug("D506", "this user's other loads"):
+            assert json.loads(said)["event"] == "ready", said
 
 
 def test_a_restart_opens_no_file_of_a_version_that_is_immutable(cluster: Cluster, gates: None) -> None:

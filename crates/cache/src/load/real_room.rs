@@ -36,8 +36,14 @@ fn evict_for(ledger: &mut Ledger, fill: &Fill, asker: Asker) -> bool {
     }
     // The load may copy from its version's other copies.
     let is_another = |id| ledger.find(id).is_some_and(|it| it.0.model.digest != fill.manifest().digest());
-    let plan = ledger.plan(Placement::Memory, asker).among(|it| is_another(it.id));
-    let victims = plan.idle_victims(|freed| has_room(imminent + freed)).unwrap_or_default();
+    let mut plan = ledger.plan(Placement::Memory, asker).among(|it| is_another(it.id));
+    // All are asked for open files before any goes, since the rest may not be enough.
+    let victims = loop {
+        let victims = plan.idle_victims(|freed| has_room(imminent + freed)).unwrap_or_default();
+        let stays = |&&id: &&_| !ledger.find(id).is_some_and(|it| ledger.may_take(it, asker, |_| true));
+        let Some(&open) = victims.iter().find(stays) else { break victims };
+        plan = plan.among(|it| it.id != open);
+    };
     victims.into_iter().filter(|&id| ledger.evict(id, asker)).count() > 0
 }
 

@@ -7,6 +7,7 @@ use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use super::{
     parts::{FILE, part},
     rig::*,
+    rot::block_on,
 };
 use crate::{
     Placement::{Memory, Only},
@@ -52,6 +53,18 @@ async fn a_load_does_not_spread_its_version_over_the_room_of_one_that_wants_it_i
     assert!(matches!(passer, Err(AdmitError::WouldWait(WaitingFor::Turn { .. }))));
     drop(reader);
     model.finish(admission.await.unwrap()).await;
+}
+
+#[test]
+fn no_wait_takes_room_that_is_free_though_an_earlier_load_will_need_it() {
+    let test = async {
+        let (node, [held, late]) = (Node::new([0, 2 * ONE, 0]), ["held", "late"].map(Model::new));
+        let (cache, waiting) = (node.open(), Model::sized("waiting", &[4 * CHUNK; 8]));
+        let _reader = held.load(&cache).await;
+        let _queued = queue(&cache, waiting.request(Memory)).await;
+        cache.admit(hurried(&late), |_| {}).await.unwrap();
+    };
+    chainload_abilities::known_bug("D507", "WouldWait(Turn", || block_on(test));
 }
 
 /// Why it waits at that time, or `None` if it does not.

@@ -97,6 +97,24 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
     wait_until("there is room again", || ask(&refused, &file).is_ok_and(|it| it.contains("file")))
 }
 
+#[test]
+fn the_manifests_of_waiting_loads_keep_within_the_memory_limit() -> Result<()> {
+    let host = Host::new()?;
+    let (_, held) = (host.publish("a", &[10])?, host.publish("b", &[25_000_000])?);
+    let agent = host.agent(&["--ram-size=50MB", "--reserved-memory=200MB"])?;
+    let (_reader, mut lines) = (host.reader(&held)?, Vec::new());
+    for number in 0..8 {
+        let line = lines.push_mut(host.connect()?);
+        line.say("load", &forge(&host, &number.to_string(), " ")?)?;
+        ensure!((&mut line.0).lines().map_while(Result::ok).any(|it| it.contains("queued")));
+    }
+    let megabytes = peak_megabytes(&agent)?;
+    chainload_abilities::known_bug("D508", "it takes", || {
+        assert!(megabytes < 200, "it takes {megabytes} MB")
+    });
+    Ok(())
+}
+
 /// A set tries again whenever it sees that another load has left, and looks once a second.
 fn a_set_waits_while_small_loads_leave(host: &Host, first: &str, second: &str) -> Result<()> {
     let mut small = Vec::new();

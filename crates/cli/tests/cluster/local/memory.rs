@@ -14,11 +14,12 @@ use std::{
 
 use super::*;
 
+const SMALL_TMPFS: &str = "mkdir home/ram && mount -t tmpfs -o size=5000000,mode=755 ram home/ram";
+
 #[test]
 fn a_tmpfs_that_is_smaller_than_its_cap_takes_the_newest_version_and_keeps_a_pinned_one() -> Result<()> {
     let host = Host::new()?;
-    let mount = "mkdir home/ram && mount -t tmpfs -o size=5000000,mode=755 ram home/ram";
-    let Some(_agent) = host.agent_after(mount, &["--ram-size", "100MB"])? else { return Ok(()) };
+    let Some(_agent) = host.agent_after(SMALL_TMPFS, &["--ram-size", "100MB"])? else { return Ok(()) };
     let load = |name| -> Result<String> {
         let model = host.publish(name, &[2_000_000])?;
         let reply = host.connect()?.ask("load", &model)?;
@@ -31,6 +32,42 @@ fn a_tmpfs_that_is_smaller_than_its_cap_takes_the_newest_version_and_keeps_a_pin
     wait_until("it is idle", || host.listed(&idle).is_some_and(|it| !it.leased))?;
     let newest = load("newest")?;
     assert_eq!([pinned, idle, newest].map(|it| host.listed(&it).is_some()), [true, false, true]);
+    Ok(())
+}
+
+#[test]
+fn it_gives_up_the_next_idle_version_if_the_first_has_an_open_file() -> Result<()> {
+    let (host, flags) = (Host::new()?, ["--ram-size", "100MB", "--reserved-memory", "20MB"]);
+    let Some(agent) = host.agent_after(SMALL_TMPFS, &flags)? else { return Ok(()) };
+    let [open, idle, new] = ["open", "idle", "new"].map(|it| host.publish(it, &[2_000_000]).unwrap());
+    let mut held = None;
+    for model in [&open, &idle, &new] {
+        let reply = host.connect()?.ask("load", model)?;
+        let path = reply["path"].as_str().unwrap_or_else(|| panic!("{reply}"));
+        let folder = std::fs::read_link(format!("/proc/{}/root{path}", agent.0.id()))?;
+        let file = Path::new(path).with_file_name(folder).join("0");
+        held = held.or(Some(File::open(format!("/proc/{}/root{}", agent.0.id(), file.display()))?));
+        wait_until("it is idle", || host.listed(model).is_some_and(|it| !it.leased))?;
+    }
+    assert_eq!([open, idle, new].map(|it| host.listed(&it).is_some()), [true, false, true]);
+    drop(held);
+    Ok(())
+}
+
+#[test]
+fn it_gives_up_the_idle_files_of_the_version_that_is_loading() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_agent) = host.agent_after(SMALL_TMPFS, &["--ram-size", "100MB"])? else { return Ok(()) };
+    let model = host.publish("m", &[3_000_000, 3_000_000])?;
+    let load = |file: &str| -> Result<Value> {
+        let mut line = host.connect()?;
+        line.send(json!({"protocol": 1, "op": "load", "model": model, "part": {"only": [file]}}))?;
+        line.answer()
+    };
+    assert_eq!(load("0")?["event"], "ready");
+    wait_until("it is idle", || host.listed(&model).is_some_and(|it| !it.leased))?;
+    let reply = load("1")?;
+    chainload_abilities::known_bug("D505", "No space left", || assert!(reply["event"] == "ready", "{reply}"));
     Ok(())
 }
 

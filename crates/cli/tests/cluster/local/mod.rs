@@ -229,6 +229,10 @@ impl Line {
 
     fn ask(&mut self, op: &str, model: &str) -> Result<Value> {
         self.say(op, model)?;
+        self.answer()
+    }
+
+    fn answer(&mut self) -> Result<Value> {
         loop {
             let mut line = String::new();
             self.0.read_line(&mut line)?;

@@ -1,0 +1,15 @@
+# D505. On a tmpfs that is smaller than its tier, only whole copies of other versions make room
+Status: open
+
+**Found by** a separate test of the clients, by a model. 0.4.0 has it too.
+
+**How it shows.** Each of these passes if the tier has the tmpfs's size.
+- A load fails with "No space left on device" beside an idle part of its own version.
+- It queues for as long as one small file of another version is leased, though that one's weights are idle.
+- It fails if the accelerator's tmpfs is too small for it, though RAM is empty.
+
+**Cause.** Placing and trimming go by the caps. The file system's room is looked at afterwards (`cache/src/load/real_room.rs`), and that step can only evict.
+
+**Fix.** None was built. Planning with `real_caps`, where the load fits in those, should cure all three. But three things rely on the true caps: the short cut for a load that has free room, the rule for passing, and loads on credit, which would write before their victims' pages are back.
+
+**Test.** `memory::it_gives_up_the_idle_files_of_the_version_that_is_loading` shows the first case, and is expected to fail.
