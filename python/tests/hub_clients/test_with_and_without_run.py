@@ -107,6 +107,15 @@ def test_from_pretrained_leaves_the_users_older_commit(hub: Hub, users: list[Use
     assert ours.contents() == before
 
 
+def test_a_copy_that_left_files_out_has_its_named_templates_offline(hub: Hub, users: list[User]) -> None:
+    templates = {"chat_template.jinja": b"plain", "additional_chat_templates/tool_use.jinja": b"tools"}
+    hub.push("org/llama", model() | templates | {"original/w.pth": b"left out"})
+    users[1].run("-c", "", CHAINLOAD_EXCLUDE="original")
+    code = """from transformers import AutoTokenizer
+print(sorted(AutoTokenizer.from_pretrained("org/llama").chat_template))"""
+    assert users[1].run("-c", code, HF_HUB_OFFLINE="1") == "['default', 'tool_use']"
+
+
 def test_datasets(hub: Hub, users: list[User]) -> None:
     hub.push("org/llama", checkpoint())
     hub.push("org/pictures", {"train.pgm": PICTURE})

@@ -342,7 +342,13 @@ def test_so_it_is_offline_and_beside_a_partial_snapshot_of_the_users(
     call = f"snapshot_download('org/llama', local_files_only={is_offline}"
     machine.run(*words, *by_name(f"{call}, ignore_patterns='original/*')"))
     machine.run(*words, *by_name(f"{call}, allow_patterns='*.gguf')"))
-    assert "such as original/" in machine.start(*words, *by_name(f"{call})")).communicate()[1]
+    assert (
+        "such as original/"
+        in machine.start(*words, *by_name(f"{call}, allow_patterns='*')")).communicate()[1]
+    )
+    everything = machine.start(*words, *by_name(f"{call})")).communicate()[1]
+    with known_bug("E400", "it succeeded") if is_offline else contextlib.nullcontext():
+        assert "such as original/" in everything, "it succeeded"
 
 
 def test_a_snapshot_has_our_files_though_the_hub_fails_and_only_the_users_are_asked_for(

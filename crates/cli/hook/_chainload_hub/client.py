@@ -146,6 +146,9 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     is_in_doubt = names is None and not wanted and not is_offline
     lacking = [it for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
+    # That is how transformers finds the folder. It takes an error for a model with no named chat templates.
+    if call.given.get("local_files_only") and "allow_patterns" not in patterns:
+        return lambda: folder
 
     def add_the_rest() -> str:
         if not is_offline:
