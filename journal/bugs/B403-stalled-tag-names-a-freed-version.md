@@ -21,5 +21,7 @@ A move that only repeats the last one, to overrule a rival, is announced too. It
 
 **Cost.** A move takes one more write, one more read and one more file. A `tag` that dies between the two writes keeps its one version retired until that tag is set again, and `gc` says so. 0.4.0's `gc` heeds no announcement.
 
+A URL's moves are not announced. A lookup of a URL reads the version's record, and so never gives a freed one. After such a stall `publish` exits with 74, and must be repeated.
+
 **Test.** `a_tag_that_is_held_up_for_a_whole_grace_never_names_a_freed_version`, now at each of its writes. `nor_does_one_that_only_repeats_the_last_move_to_overrule_a_rival` fails without the second look.
 `a_killed_tag_keeps_only_its_version_and_only_until_the_tag_is_set`. The seeded test of orders excuses no race any more, and passed 200 seeds.
