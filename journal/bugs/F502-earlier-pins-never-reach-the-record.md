@@ -10,6 +10,8 @@ Status: fixed
 **Fix.** Once in each start, a node gives the record those of its own pins that it lacks, unless an order that the node has yet to obey ends them.
 It first waits for a random time of up to 0.2 s for each node of the fleet, and writes nothing if the record has its 512.
 
+The copy first had a new number, and the node obeyed it like a new `pin`. A separate test showed that it then won over a missed `unpin --fleet`, in two ways. It is now numbered just above the node's own mark.
+
 **Weighed.** To repeat each as a local `pin` needs no new rule, but would win over an `unpin --fleet` that the node had missed.
 
-**Tests.** `a_pin_from_before_a_node_had_a_registry_outlasts_the_loss_of_all_its_folders`, and `only_a_nodes_own_pins_that_the_record_lacks_and_has_not_ended_are_copied_to_it`.
+**Tests.** `a_pin_from_before_a_node_had_a_registry_outlasts_the_loss_of_all_its_folders`, `the_copy_of_an_earlier_pin_gives_it_back_but_loses_to_an_unpin_that_the_node_had_missed`, and `only_a_nodes_own_pins_that_the_record_lacks_and_has_not_ended_are_copied_to_it`.

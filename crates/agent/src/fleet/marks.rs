@@ -142,7 +142,7 @@ impl Marks {
         let commands = |wanted: &Wanted| self.read(|it| it.commands(ticket, wanted, &self.me));
         let keep = |edit: &mut chainload_registry::Edit| {
             for (verb, model) in commands(&Wanted::of(&edit.wishes)) {
-                wanted::keep_local(edit, &self.me.id, verb, &model);
+                wanted::keep_local(edit, &self.me.id, verb, &model, edit.number);
             }
         };
         let has_any = self.registry.is_shared()
@@ -172,7 +172,8 @@ impl Marks {
         };
         let keep = |edit: &mut chainload_registry::Edit| {
             for model in uncopied(&Wanted::of(&edit.wishes)) {
-                wanted::keep_local(edit, &self.me.id, Verb::Pin, &model);
+                let number = self.change(|it| it.number_for_copy(model.digest));
+                wanted::keep_local(edit, &self.me.id, Verb::Pin, &model, number);
             }
         };
         let _turn = self.settling.lock().await;

@@ -326,6 +326,13 @@ impl Obeyed {
         pins.iter().filter(is_uncopied).take(MOST_LOCAL.saturating_sub(copies.count())).collect()
     }
 
+    /// After every order that is over for the pin, and before any other. The copy itself is over too.
+    pub fn number_for_copy(&mut self, digest: Digest) -> u64 {
+        let done = self.versions.entry(digest).or_default();
+        done.pin = done.pin.saturating_add(1);
+        done.pin
+    }
+
     /// The registry has been read since the acts up to this ticket began, and its numbers have reached `heard`.
     pub fn settle(&mut self, ticket: u64, heard: u64, wanted: &Wanted, me: &Node) {
         for (&digest, done) in &mut self.versions {

@@ -160,9 +160,9 @@ pub fn end_evicted(edit: &mut Edit, model: &ModelRef, targets: &Targets, number:
     });
 }
 
-/// Keeps a `pin` or `unpin` that was given on a node, for the day that it loses its state.
-pub fn keep_local(edit: &mut Edit, node: &str, verb: Verb, model: &ModelRef) {
-    let local = Local { node: node.into(), did: verb, to: model.clone(), number: edit.number };
+/// Keeps a `pin` or `unpin` that was given on a node, for the day that it loses its state. It is replayed as order `number`.
+pub fn keep_local(edit: &mut Edit, node: &str, verb: Verb, model: &ModelRef, number: u64) {
+    let local = Local { node: node.into(), did: verb, to: model.clone(), number };
     edit.put(format!("local/{node}/{}", model.digest.short()), json!(local), None);
 }
 

@@ -160,7 +160,9 @@ impl Machine {
         if self.obeyed.last_ticket().is_some() {
             let commands = self.obeyed.commands(self.ticket, &record.wanted(), &self.me);
             record.edit(|edit| {
-                commands.iter().for_each(|(verb, model)| keep_local(edit, &self.me.id, *verb, model))
+                commands
+                    .iter()
+                    .for_each(|(verb, model)| keep_local(edit, &self.me.id, *verb, model, edit.number))
             });
             self.obeyed.settle(self.ticket, record.number, &record.wanted(), &self.me);
         }
@@ -473,6 +475,29 @@ fn only_a_nodes_own_pins_that_the_record_lacks_and_has_not_ended_are_copied_to_i
 }
 
 #[test]
+fn the_copy_of_an_earlier_pin_gives_it_back_but_loses_to_an_unpin_that_the_node_had_missed() {
+    let ([kept, ended], mut record) = ([0, 1], Record { date: 1000, ..Record::default() });
+    record.order(Verb::Unpin, kept, 0);
+    let mut node = Machine::new("me");
+    (node.cached, node.pinned) = ([kept, ended].into(), [kept, ended].into());
+    node.catch_up(&mut record, None);
+    let mut restored = Record { date: 3000, ..record.clone() };
+    record.date = 2000;
+    record.order(Verb::Unpin, ended, 0);
+    for model in [kept, ended].map(model) {
+        let number = node.obeyed.number_for_copy(model.digest);
+        for record in [&mut restored, &mut record] {
+            record.edit(|edit| keep_local(edit, "me", Verb::Pin, &model, number));
+        }
+    }
+    assert_eq!(node.catch_up(&mut restored, None), 0);
+    for mut node in [node, Machine::new("me")] {
+        node.catch_up(&mut record, None);
+        assert_eq!(node.pinned, [kept].into());
+    }
+}
+
+#[test]
 fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
     let nodes = |names: &[&str]| Targets { nodes: names.iter().map(|&it| it.into()).collect(), ..targets(0) };
     for (unpinned, stands) in [(&["b", "a"][..], false), (&["c", "b", "a"], false), (&["a"], true)] {
@@ -500,9 +525,10 @@ fn a_missed_eviction_holds_if_a_later_pin_has_been_undone() {
 fn local_pins_and_unpins_do_not_crowd_each_other_out() {
     for (many, last) in [(Verb::Pin, Verb::Unpin), (Verb::Unpin, Verb::Pin)] {
         let mut record = Record::default();
-        record
-            .edit(|edit| (0..=MOST_LOCAL).for_each(|it| keep_local(edit, &it.to_string(), many, &model(0))));
-        record.edit(|it| keep_local(it, "me", last, &model(0)));
+        record.edit(|edit| {
+            (0..=MOST_LOCAL).for_each(|it| keep_local(edit, &it.to_string(), many, &model(0), edit.number))
+        });
+        record.edit(|it| keep_local(it, "me", last, &model(0), it.number));
         let count = |verb| record.wanted().orders.iter().filter(|it| it.verb == verb).count();
         assert_eq!([many, last].map(count), [MOST_LOCAL, 1]);
     }

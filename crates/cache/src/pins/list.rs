@@ -134,6 +134,14 @@ impl List {
         (self.commands.get(&digest)?.0 == *at).then_some(*number)
     }
 
+    /// When somebody gave the version's last command. An unpin that was not given here may only have replayed an old one.
+    fn date_of(&self, digest: Digest) -> Option<Time> {
+        match self.commands.get(&digest)? {
+            (at, Some(_)) => Some(self.order_for(digest).unwrap_or(*at)),
+            (at, None) => self.unpinned_here.get(&digest).copied().filter(|it| it == at),
+        }
+    }
+
     /// Takes a newer copy whole, and returns whether it did. A start alone makes no copy the newer, since a restored one
     /// is started too. Of two that were begun apart, one gives way if it has had no command, or lacks what a folder has heard.
     pub fn take_if_newer(&mut self, other: Self, here: &Here) -> bool {
@@ -153,11 +161,13 @@ impl List {
 
     /// From a copy that has lost. An earlier copy of this list has none. Returns whether it had any.
     pub fn take_later_commands(&mut self, other: &Self) -> bool {
+        let declared = Vec::from_iter(other.declared_pins());
         let is_later =
             |(digest, (at, name)): &(&Digest, &(Time, Option<String>))| match self.commands.get(digest) {
+                Some((_, Some(_))) if declared.contains(digest) => false,
                 Some(own) if self.began == other.began => own.0 < *at,
-                Some(own) if name.is_some() => own.0 < other.order_for(**digest).unwrap_or(*at),
-                Some(own) => own.0 < *at && other.unpinned_here.get(digest) == Some(at),
+                Some((ended, None)) => Some(*ended) < other.date_of(**digest),
+                Some(_) => self.date_of(**digest) < other.date_of(**digest),
                 None => name.is_some() && *at >= self.unpins_from,
             };
         let later = Vec::from_iter(other.commands.iter().filter(is_later));
@@ -187,19 +197,20 @@ impl List {
         let meanwhile = std::mem::replace(self, true_one);
         let declared = Vec::from_iter(meanwhile.declared_pins());
         let given = self.given.filter(|it| Some(it.0) == meanwhile.began).map_or(0, |it| it.1);
-        for (&digest, (at, name)) in meanwhile.commands.iter().filter(|it| it.1.0 > given) {
-            let ended = self.commands.get(&digest).filter(|it| it.1.is_none()).map(|it| it.0);
-            // A list that was begun first is a backup.
-            let date = meanwhile.order_for(digest).or(meanwhile.was_begun_before(self).then_some(*at));
+        for (&digest, (_, name)) in meanwhile.commands.iter().filter(|it| it.1.0 > given) {
+            let is_later = self.date_of(digest) < meanwhile.date_of(digest);
+            // The true state replays an order that it has yet to obey. A list that was begun first may be a backup.
+            let is_over = match meanwhile.order_for(digest) {
+                Some(order) => self.commands.get(&digest).is_some_and(|it| it.1.is_none() && order <= it.0),
+                None => self.has_unpin(digest) && meanwhile.was_begun_before(self) && !is_later,
+            };
             match name.clone() {
-                // If an order's date misleads, the true state has yet to obey it.
-                Some(_) if date.zip(ended).is_some_and(|(date, end)| date <= end) => {}
+                Some(_) if is_over => {}
                 Some(name) if declared.contains(&digest) => {
                     self.pin_as_declared(digest, name, meanwhile.clock)
                 }
-                None if meanwhile.unpinned_here.get(&digest) != Some(at) => {}
-                // It may be from an earlier boot. A wrong date only keeps a pin.
-                None if self.commands.get(&digest).is_some_and(|it| it.0 >= *at) => {}
+                // It may be from an earlier boot.
+                None if !is_later => {}
                 name => self.command(digest, name, meanwhile.clock),
             }
         }
@@ -419,6 +430,26 @@ fn a_list_that_gives_way_revives_no_pin_by_an_order_from_before_its_end() {
     pins.into_iter().for_each(|(digest, order)| list.pin(digest, "m".into(), order, 30));
     list.give_way_to(true_one);
     assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [later, own, repeated]);
+}
+
+#[test]
+fn whichever_list_gives_way_no_replayed_order_or_declaration_undoes_an_operators_command() {
+    let [pinned, declared, unpinned] = [1, 2, 3].map(|it| Digest([it; 32]));
+    let (mut true_one, mut meanwhile) = (List::default(), List::default());
+    [pinned, declared].into_iter().for_each(|it| true_one.pin(it, "m".into(), None, 10));
+    true_one.command(unpinned, None, 20);
+    true_one.note_unpinned_here(unpinned);
+    meanwhile.command(pinned, None, 30);
+    meanwhile.pin_as_declared(declared, "m".into(), 30);
+    meanwhile.pin(unpinned, "m".into(), Some(5), 30);
+    let [mut stamped, mut live, mut spared] = [&true_one, &meanwhile, &true_one].map(List::clone);
+    stamped.give_way_to(meanwhile.clone());
+    live.give_way_to(true_one);
+    spared.take_later_commands(&meanwhile);
+    for list in [stamped, live, spared] {
+        assert_eq!(Vec::from_iter(list.pins().map(|it| it.0)), [pinned, declared]);
+        assert_eq!(list.declared_pins().count(), 0);
+    }
 }
 
 #[test]

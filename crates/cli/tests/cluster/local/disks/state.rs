@@ -288,6 +288,23 @@ fn a_backup_from_before_a_rebuild_undoes_no_later_command() -> Result<()> {
 }
 
 #[test]
+fn a_disk_from_before_a_rebuild_brings_back_no_earlier_declaration() -> Result<()> {
+    let host = Host::new()?;
+    let ([earlier, later], agent) =
+        (["a", "b"].map(|it| host.publish(it, &[CHUNK]).unwrap()), host.boot(&[STATE])?);
+    host.declare(&earlier).and_then(|()| host.power_off(agent))?;
+    host.shell("rm -rf home/socket.state home/state && mv disk backup")?;
+    let agent = host.boot(&[STATE])?;
+    host.declare(&later).and_then(|()| host.power_off(agent))?;
+    host.shell("rm -rf disk && mv backup disk")?;
+    let _agent = host.boot(&[STATE])?;
+    let is_staged = |it: &String| host.listed(it).is_some_and(|it| it.ready && it.pinned);
+    wait_until("one is staged", || is_staged(&earlier) || is_staged(&later))?;
+    chainload_abilities::known_bug("F505", "it is back", || assert!(!is_staged(&earlier), "it is back"));
+    Ok(())
+}
+
+#[test]
 fn a_pin_from_before_a_node_had_a_registry_outlasts_the_loss_of_all_its_folders() -> Result<()> {
     let host = Host::new()?;
     host.shell(
