@@ -3,7 +3,7 @@ Status: open
 
 **Found by** a separate test of 0.4.0, and by reading the fixes of [A107](A107-time-unaccounted-for.md) and [A110](A110-second-fleet.md).
 
-**How it shows.** A version is used only by another fleet, and the store is a bucket or a web server, or that fleet's agent has stopped since. Or it is used only by a node that is destroyed before it has opened its session, or whose session a restore of a backup under four minutes old has lost.
+**How it shows.** A version is used only by another fleet, and the store is a bucket or a web server, or that fleet's agent has stopped since. Or it is used only by a node that is destroyed before it has opened its session, or whose session a restore of a backup under four minutes old has lost. With no registry, a snapshot of the node that is as young hides a use too.
 
 **Cause.** Agents only read the store, and no load may wait for the registry. So such a use changes nothing that `gc` can read.
 

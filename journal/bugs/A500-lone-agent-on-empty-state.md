@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** A new lone agent's `gc` frees nothing for one grace. One whose state is lost more often than that frees nothing at all, and `gc` says so.
 
-**Test.** `a_lone_agent_that_has_lost_everything_frees_nothing_for_one_grace`.
+**Test.** `a_lone_agent_on_empty_or_old_state_frees_nothing_for_one_grace`.

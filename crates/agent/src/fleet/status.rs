@@ -83,7 +83,8 @@ impl Surveyor {
                     versions.iter().map(|it| it.0).filter(|&it| wanted.pins(it).next().is_some()).chain(used),
                 );
                 status.uses_kept_seconds = self.registry.is_shared().then_some(seconds);
-                status.own_uses_kept_seconds = Some(self.reporter.loader.recorder.uses.kept_seconds());
+                status.own_uses_kept_seconds =
+                    Some(self.reporter.loader.recorder.uses.kept_seconds(&versions));
             }
             (copied, _) => {
                 status

@@ -20,6 +20,10 @@ const NAME: &str = "uses.json";
 const MOST_KEPT: usize = 1 << 15;
 /// Less may be only the time between the readings of two clocks.
 const LEAST_STEP_SECONDS: f64 = 2.0;
+/// These three are as for a registry's [gaps](super::account).
+const GAP_SECONDS: f64 = 240.0;
+const BRIEF_GAP_SECONDS: f64 = 12.0;
+const SHORT_GRACE_SECONDS: f64 = 960.0;
 /// Thousands of machines may share a folder, and an agent has 5 s to read two.
 const FOR_STRANGERS: Duration = Duration::from_millis(500);
 
@@ -30,9 +34,15 @@ pub struct LastUses {
     known: HashMap<u64, f64>,
     /// Any use that is not known came before this.
     others: f64,
-    /// When an agent began it, having found none. Only a registry can know of earlier uses. 0.4.0 did not note this.
+    /// When an agent last started and found no record, or an old one, which may be a snapshot that lacks later uses.
     #[serde(default)]
-    pub since: f64,
+    since: f64,
+    /// The same, by the measure of a short grace.
+    #[serde(default)]
+    since_brief_gap: f64,
+    /// An agent also writes it as it exits.
+    #[serde(default)]
+    pub written: f64,
     /// The [sessions](super::account) of which it has every use.
     #[serde(default)]
     pub sessions: BTreeSet<String>,
@@ -103,6 +113,8 @@ impl LastUses {
         let latest = if is_ours { f64::INFINITY } else { unix_seconds() };
         self.others = self.others.max(other.others.min(latest));
         self.since = self.since.max(other.since.min(latest));
+        self.since_brief_gap = self.since_brief_gap.max(other.since_brief_gap.min(latest));
+        self.written = self.written.max(other.written.min(latest));
         self.sessions.append(&mut other.sessions);
         for (key, time) in other.known {
             let last = self.known.entry(key).or_default();
@@ -163,7 +175,7 @@ impl LastUses {
             let latest = unix_seconds();
             self.known
                 .values_mut()
-                .chain([&mut self.others, &mut self.since])
+                .chain([&mut self.others, &mut self.since, &mut self.since_brief_gap])
                 .filter(|it| **it > 0.0)
                 .for_each(|it| *it = latest.min(*it + step).max(*it));
         }
@@ -173,6 +185,21 @@ impl LastUses {
     /// Whether any of it has come from a file. Due before the first [`Self::handle_clock`].
     pub fn was_stored(&self) -> bool {
         self.boot.is_some()
+    }
+
+    pub fn handle_start(&mut self, now: f64) {
+        let age = (now - self.written).abs();
+        if age > BRIEF_GAP_SECONDS {
+            self.since_brief_gap = now;
+        }
+        if age > GAP_SECONDS {
+            self.since = now;
+        }
+    }
+
+    /// From then on it has every use. Only a registry can know of earlier ones.
+    pub fn whole_since(&self, grace_seconds: f64) -> f64 {
+        if grace_seconds < SHORT_GRACE_SECONDS { self.since.max(self.since_brief_gap) } else { self.since }
     }
 
     /// Anything may have been used until then.
@@ -241,6 +268,15 @@ mod tests {
         uses.handle_use(version(1), now);
         assert!(uses.write(folder.path()).is_err());
         assert!(LastUses::read(folder.path(), &[]).of(version(1)) >= now);
+    }
+
+    #[test]
+    fn a_record_is_whole_only_since_a_start_that_found_it_old() {
+        for (age, since) in [(5.0, [0.0, 0.0]), (60.0, [1e9, 0.0]), (300.0, [1e9; 2]), (-300.0, [1e9; 2])] {
+            let mut uses = LastUses { written: 1e9 - age, ..LastUses::default() };
+            uses.handle_start(1e9);
+            assert_eq!([70.0, 1e6].map(|grace| uses.whole_since(grace)), since);
+        }
     }
 
     #[test]

@@ -93,9 +93,7 @@ impl Uses {
     pub fn start(cache: Cache, stored: Option<(PathBuf, LastUses)>, own_files: Vec<PathBuf>) -> Arc<Self> {
         let (folder, last) = stored.unzip();
         let mut last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds()));
-        if !last.was_stored() {
-            last.since = unix_seconds();
-        }
+        last.handle_start(unix_seconds());
         let places = own_files.into_iter().map(Place::OwnFile).chain(folder.map(Place::StateFolder));
         let uses = Arc::new(Self {
             was_stored: last.was_stored(),
@@ -151,9 +149,11 @@ impl Uses {
         pinned.map(|it| it.model.digest).chain(self.cache.served().unwrap_or_default()).collect()
     }
 
-    /// For how long this node's own record has been kept.
-    pub fn kept_seconds(&self) -> f64 {
-        (unix_seconds() - self.last().since).max(0.0)
+    /// For how long this node's own record has had every use. Takes what [`Self::among`] does.
+    pub fn kept_seconds(&self, versions: &[(Digest, f64)]) -> f64 {
+        // Each looks back at least one grace, and further only if it was retired before that.
+        let look_back = versions.iter().map(|it| it.1).fold(f64::INFINITY, f64::min);
+        (unix_seconds() - self.last().whole_since(look_back)).max(0.0)
     }
 
     pub fn sessions(&self) -> Vec<String> {
@@ -221,7 +221,8 @@ impl Uses {
     async fn write(&self, writer: &Writer) -> Result<(), String> {
         // Counted first, so that the copy has at least these.
         let changes = self.progress.borrow().changes;
-        let (last, place) = (self.last().clone(), writer.place.clone());
+        let (mut last, place) = (self.last().clone(), writer.place.clone());
+        last.written = unix_seconds();
         if last.is_empty() && changes == 0 {
             return Ok(());
         }

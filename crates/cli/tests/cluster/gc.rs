@@ -324,14 +324,17 @@ fn a_load_counts_though_its_node_has_lost_everything() -> Result<()> {
 }
 
 #[test]
-fn a_lone_agent_that_has_lost_everything_frees_nothing_for_one_grace() -> Result<()> {
+fn a_lone_agent_on_empty_or_old_state_frees_nothing_for_one_grace() -> Result<()> {
     script(
         r#"echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $V -- true; down
            chattr -Rf -i ram || true; rm -rf state s.state s.new ram; up
            cl gc m --keep=0 2>&1 | grep 'nothing is freed yet'; cl resolve $V
            cl run $B -- true; down; up; cl gc m --keep=0 2>&1 | grep 'nothing is freed yet'; down
            sed -i -E "s/(\"since\":)[0-9.]+/\1$(date -d '8 days ago' +%s)/" *state/*uses*.json
-           up; cl gc m --keep=0 | grep ' freed '"#,
+           age() { sed -i -E "s/(\"written\":)[0-9.]+/\1$(date -d '1 hour ago' +%s)/" *state/*uses*.json; }
+           # An idle hour is no gap, but a snapshot that is as old is one.
+           up; age; down; up; cl gc m --keep=0 --dry-run | grep 'would be freed'; down; age
+           up; cl gc m --keep=0 2>&1 | grep 'nothing is freed yet'; cl resolve $V"#,
     )
 }
 
