@@ -84,6 +84,8 @@ pub struct Rollouts {
     may_pin: bool,
     /// Those of ours that are to be pinned. `None` until the record is known.
     to_pin: watch::Sender<Option<Vec<Arc<Ours>>>>,
+    /// A pin leaves the list before the cache lets its version go.
+    is_releasing: AtomicBool,
 }
 
 struct Ours {
@@ -124,6 +126,7 @@ impl Rollouts {
             turns: Turns::default(),
             may_pin,
             to_pin: watch::Sender::new(None),
+            is_releasing: false.into(),
         }
     }
 

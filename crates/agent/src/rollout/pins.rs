@@ -4,7 +4,10 @@
 //! pin is ever released. Until the fleet's record is known, nothing is.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -103,6 +106,7 @@ impl Rollouts {
 
     pub(super) fn has_pins_to_release(&self) -> bool {
         self.cache.manage().declared_pins().into_iter().any(|it| !self.keeps_pinned(it))
+            || self.is_releasing.load(SeqCst)
     }
 
     /// Never returns.
@@ -110,12 +114,16 @@ impl Rollouts {
         let (mut plans, mut failed) = (self.to_pin.subscribe(), None::<Instant>);
         loop {
             let to_pin = plans.borrow_and_update().clone();
-            if let Some(to_pin) = to_pin {
+            if let Some(mut to_pin) = to_pin {
                 let may_retry = failed.is_none_or(|it| it.elapsed() >= AFTER_A_FAILURE);
                 failed = failed.filter(|_| !may_retry);
                 for digest in self.cache.manage().declared_pins() {
-                    if may_retry && !self.keeps_pinned(digest) && !self.release(digest).await {
-                        failed = Some(Instant::now());
+                    if may_retry && !self.keeps_pinned(digest) {
+                        // This plan may be older than that answer.
+                        to_pin.retain(|it| it.rollout.model.digest != digest);
+                        if !self.release(digest).await {
+                            failed = Some(Instant::now());
+                        }
                     }
                 }
                 let copies = if to_pin.is_empty() { Vec::new() } else { self.cache.manage().versions() };
@@ -170,7 +178,9 @@ impl Rollouts {
         // An operator may have pinned it while this awaited its turn.
         let unpin =
             move |it: Manager| if it.declared_pins().contains(&digest) { it.unpin(digest) } else { Ok(()) };
+        self.is_releasing.store(true, SeqCst);
         let outcome = self.change_pin(digest, Wish::Remove, unpin).await;
+        self.is_releasing.store(false, SeqCst);
         outcome.iter().for_each(|()| self.news.notify_one());
         outcome.inspect_err(|error| warn!(%digest, %error, "cannot release a declared pin")).is_ok()
     }

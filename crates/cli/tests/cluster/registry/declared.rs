@@ -420,7 +420,9 @@ fn a_new_version_evicts_the_old_one_and_no_other_declared_model() -> Result<()> 
         let (code, said) = apply(&cluster, &(pinned(&[version]) + &unpinned(&adapter)))?;
         assert_eq!(code, 0, "{said}");
     }
-    assert!(cluster.all().all(|node| !cluster.nodes[node].log().contains("evicted model=c@")));
+    for log in cluster.nodes.iter().map(|it| it.log()) {
+        assert!(!log.contains("evicted model=c@"), "{log}");
+    }
     Ok(())
 }
 
