@@ -28,4 +28,15 @@ No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12
 **Later.** After 40 s without a chunk, a load [asks its planner](../a-deadline-and-one-way-calls.md) for one that its domain has never read, and a node's pauses count towards its wait for the manifest.
 `lopsided` 8159124 and 20071187 failed in 14 of 24 orders each, and now in none of 60. Their tests are strict. What remains is loads that share a link too slow for a chunk a minute, and loads that storage refuses and that are slow to fail.
 
-Order 13 of `uneven` 3303 shows the first of those. Three loads share 6 kB/s, so each fetch takes half a minute, and storage fails half of the reads. One load lost its turns to those errors. That order is expected to fail.
+`uneven` 3303 shows the first of those. Three loads share 6 kB/s, so each fetch takes half a minute, and storage fails half of the reads.
+In order 13, one error made a load give back its whole grant, and the next grant took 32 s to cross the queue. A head on a jammed link now keeps its grant through four errors that come at once, and the test of orders 0 to 31 is strict again.
+That cures one way to fail, and **the scenario fails as often as before.** In others a load first reads after 50 s, behind the other two's chunks. So any change to the order of messages may fail that test.
+
+| change | orders of 96 that fail |
+| --- | --: |
+| None | 7 |
+| The grant is kept through prompt errors (this was kept) | 7 |
+| It is kept through any error, within 35 s of a good read | 9 |
+| Each load has one fetch at a time on a link that is full, and not only on one that is swamped | 10 |
+| The second and the fourth | 6 |
+| The third and the fourth | 8 |

@@ -23,4 +23,6 @@ whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` and `reads_a_chu
 **Review.** That seed came to pass by chance, after the fix of [P6a](P6a-cut-taken-for-a-jam.md). Over 40 orders of messages its fleet failed 33 times before that fix and 34 after, so its test now plays eight.
 Its reason is now any false proof of silence, and not only a write-off. The later fixes were only read.
 
-**Seen again** in `aged` 19, in 3 of 24 orders, and in 1 of 24 at 399499e5. The coordinator's uplink drops to a tenth, another rack is cast out for errors, and a chunk is read twice. Its own order is now one of those, and is expected to fail.
+**Seen again** in `aged` 19, in 3 of 24 orders, and in 1 of 24 at 399499e5. The coordinator's uplink drops to a tenth, another rack is cast out for errors, and a chunk is read twice.
+That is fixed. The other rack's planner was heard every second, but a call to it and a ping both waited 8 s in a queue that had only just formed. Only a finished round trip counted as a queue ([R7c](R7c-lost-packets-taken-for-errors.md)), so the call counted as an error.
+A ping that is still held up now counts too, and 0 of those 24 orders fail. The seed is strict again.

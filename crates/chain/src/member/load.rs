@@ -200,7 +200,7 @@ impl Load {
         let mut failure = None;
         match source {
             Source::Peer(peer) => self.downloader.handle_fetched(peer, chunk, outcome, traffic, lines.now),
-            _ => failure = self.head.handle_fetched((source, chunk, outcome), traffic.memory, lines.now),
+            _ => failure = self.head.handle_fetched((source, chunk, outcome), traffic, lines.now),
         }
         self.backstop.handle_fetched(chunk, *outcome == Outcome::Landed, lines.now);
         if *outcome == Outcome::Landed {

@@ -46,16 +46,7 @@ mod a_thousand_random_fleets_keep_the_promises {
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
-        let mut failures = family.failing_seeds(seeds);
-        // Its coordinator's uplink drops to a tenth, and calls time out in the queue.
-        let is_r7 = |it: &mut String| {
-            matches!(family, Family::Aged)
-                && it.starts_with("seed 19: promise 5")
-                && it.contains("proof: Faulty")
-        };
-        for failure in failures.extract_if(.., is_r7) {
-            chainload_abilities::known_bug("R7", "promise 5", || panic!("{failure}"));
-        }
+        let failures = family.failing_seeds(seeds);
         assert!(failures.is_empty(), "{}", failures.join("\n"));
     }
 }
@@ -277,13 +268,7 @@ fn loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute() {
 /// In about a third of the orders, the faults leave one host 6 KB/s for three versions.
 #[test]
 fn three_loads_on_a_crawling_link_can_end() {
-    in_every_round(32, || match run(&Family::Uneven.draw_in_order(3303, round()), false) {
-        // Each fetch takes half a minute there, and storage fails one load's twice in a row.
-        Err(breach) if round() == 13 => {
-            chainload_abilities::known_bug("P12", "promise 4", || panic!("{breach}"))
-        }
-        outcome => _ = outcome.map_err(|breach| breach.to_string()).unwrap(),
-    });
+    in_every_round(32, || assert_pass(&[(Family::Uneven, 3303)]));
 }
 
 /// The fleet's planner has no etcd, and summons a node that has since lost its seat.

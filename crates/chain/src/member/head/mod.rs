@@ -15,7 +15,7 @@ pub use self::recall::Recall;
 use self::{channel::Channel, pump::GRANT};
 use super::{Lone, OwnBlame};
 use crate::{
-    Addr, Failure, Outcome, Part, Source, Time, ms,
+    Addr, Failure, Outcome, Part, Source, Time, Traffic, ms,
     talk::{Lines, MAX_ADDRS, Permit},
     timing::{BEAT, PROOF, RETRY},
     transfer::{Needs, Window},
@@ -24,6 +24,9 @@ use crate::{
 /// For this long after storage last gave us a chunk, its errors are taken for passing ones, and loads that it refuses wait for us.
 /// With the inquiry that follows, they still fail within a minute.
 const OUTAGE: Time = ms(35_000);
+/// A new grant may take half a minute to cross a jammed link. So a head there keeps its own through errors that come at
+/// once, for about two seconds.
+const RETRIES_IN_A_JAM: u32 = 4;
 
 pub struct Head {
     permit: Permit,
@@ -307,11 +310,11 @@ impl Head {
     pub fn handle_fetched(
         &mut self,
         (source, chunk, outcome): (Source, ChunkId, &Outcome),
-        memory: Time,
+        traffic: &Traffic,
         now: Time,
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
-        channel.window.end(chunk, *outcome == Outcome::Landed, memory, now).then_some(())?;
+        channel.window.end(chunk, *outcome == Outcome::Landed, traffic.memory, now).then_some(())?;
         let is_straggler = !channel.following.remove(chunk) && channel.depth.is_straggler(chunk);
         channel.depth.end(chunk, *outcome == Outcome::Landed, now);
         self.late.remove(chunk);
@@ -345,7 +348,9 @@ impl Head {
         }
         // The chunk number is jitter enough to keep heads out of step.
         channel.backoff.fail(RETRY / 2 + RETRY * (chunk % 8) / 16, now);
-        if self.failures() > 0 || self.permit.heads == 0 {
+        let is_prompt = channel.window.latest() < Some(BEAT);
+        let spared = if traffic.is_jammed && is_prompt { RETRIES_IN_A_JAM } else { 0 };
+        if self.failures() > spared || self.permit.heads == 0 {
             self.give_back();
         }
         None

@@ -104,8 +104,11 @@ impl Lines {
 
     /// Whether a queue lies between us and a peer that is still heard. It may drop so many packets that calls and fetches time out.
     pub fn is_congested(&self, addr: Addr) -> bool {
-        let is_queued =
-            |conn: &Conn| conn.liveness.is_near() == Some(true) && conn.liveness.round_trip() > Some(BEAT);
+        // A queue that has only just formed shows in the ping that it is holding up, and in no round trip yet.
+        let is_queued = |Conn { liveness, .. }: &Conn| {
+            (liveness.is_near() == Some(true) && liveness.round_trip() > Some(BEAT))
+                || (liveness.has_heard() && liveness.queueing(self.now) > BEAT)
+        };
         let is_theirs = || self.conns.values().any(|conn| conn.peer == Some(addr) && is_queued(conn));
         self.silence(addr).is_none() && (self.is_full() || is_theirs())
     }
