@@ -181,6 +181,11 @@ impl Relay {
         self.context().storage.troubles.storage_for(version)
     }
 
+    /// When this node's storage last refused one of these chunks, if the version's session remembers that.
+    pub fn last_refusal(&self, version: Digest, chunks: &ChunkSet) -> Option<Instant> {
+        self.context().sessions.lock().get(&version)?.refusals.latest(chunks)
+    }
+
     /// Whether another agent, whose store is there, has found this version's files gone or changed `since` then.
     pub fn is_bad_elsewhere(&self, version: Digest, since: std::time::Instant) -> bool {
         self.storage_trouble_for(version).is_some_and(|it| it.shared >= Some(since))

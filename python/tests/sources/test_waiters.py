@@ -123,3 +123,45 @@ def test_a_small_part_does_not_wait_for_a_whole_load_into_another_tier(cluster: 
         wait_until(reads)
         assert agent.command("run", ref, "--only=z.bin", "--tier=accel", "--", "true").returncode == 0
         assert reads() < chunks * 0.9, "it waited"
+
+
+def test_a_part_that_is_asked_for_after_a_repair_does_not_inherit_the_failure(
+    cluster: Cluster, capfd: pytest.CaptureFixture[str]
+) -> None:
+    other = cluster.publish("other", {"w.bin": os.urandom(200 * CHUNK)})
+    is_over, is_mended = threading.Event(), threading.Event()
+
+    def answer(exchange: Exchange) -> object:
+        if exchange.path == "/other/w.bin":
+            is_over.wait(0.05 if is_mended.is_set() else 0.5)
+        is_missing = exchange.path == "/m/a.bin" and not is_mended.is_set()
+        return (404, {}, b"") if is_missing else served(exchange, cluster.store)
+
+    ref = cluster.publish("m", {name: os.urandom(CHUNK) for name in ("a.bin", "z.bin")})
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url, max_storage_rate="4MiB")
+        loads = [agent.spawn("run", other, "--", "true")]
+        wait_until(lambda: any(it.path == "/other/w.bin" for it in store.log))
+        loads.append(agent.spawn("run", ref, "--", "true"))
+        wait_until(lambda: "leaving the reads to others" in capfd.readouterr().err)
+        is_mended.set()
+        done = agent.command("run", ref, "--only=a.bin", "--", "true")
+        is_over.set()
+        for load in loads:
+            load.kill()
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_helper_looks_again_for_a_denied_load_that_begins_after_a_repair(cluster: Cluster) -> None:
+    ref, is_mended = cluster.publish("m", {"a.bin": os.urandom(CHUNK)}), threading.Event()
+
+    def answer(exchange: Exchange) -> object:
+        is_missing = exchange.path == "/m/a.bin" and not is_mended.is_set()
+        return (404, {}, b"") if is_missing else served(exchange, cluster.store)
+
+    with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
+        agents = [cluster.add_agent("rack", store=it.url) for it in (store, denying)]
+        wait_until(lambda: all(it.command("status").stdout.startswith("2 nodes") for it in agents))
+        assert agents[1].command("run", ref, "--", "true").returncode == 77
+        is_mended.set()
+        assert agents[1].command("run", ref, "--", "true").returncode == 0

@@ -151,7 +151,7 @@ impl Loader {
                 .await
                 .map_err(|error| Setback::Final(loader.relay_failed(&model, error)))
         };
-        let attempt = || self.share(&self.manifests, model, None, asked, fetch);
+        let attempt = || self.share(&self.manifests, model, (None, ChunkSet::default()), asked, fetch);
         match attempt().await {
             Err(Setback::Stale(_)) => attempt().await,
             outcome => outcome,
@@ -168,6 +168,7 @@ impl Loader {
     ) -> Result<(), Setback> {
         // The relay serves readers' parts first, so a reader must not join a prefetch's.
         let part = fill.asked().key().map(|key| format!("{key} {}", fill.is_for_a_reader()));
+        let lacked = fill.missing();
         let transfer = |loader: Arc<Self>, model: ModelRef| async move {
             let (table, digest, part, is_for_a_reader) =
                 (loader.table.clone(), model.digest, fill.asked().clone(), fill.is_for_a_reader());
@@ -178,7 +179,7 @@ impl Loader {
                 () = table.no_reader_fills(digest, &part), if is_for_a_reader => Ok(()),
             }
         };
-        self.share(&self.transfers, model, part, asked, transfer).await
+        self.share(&self.transfers, model, (part, lacked), asked, transfer).await
     }
 
     /// One attempt, which another load may have begun.
@@ -186,7 +187,7 @@ impl Loader {
         self: &Arc<Self>,
         running: &PerPart<T>,
         model: &ModelRef,
-        part: Option<String>,
+        (part, lacked): (Option<String>, ChunkSet),
         asked: Instant,
         work: impl FnOnce(Arc<Self>, ModelRef) -> F + Send + 'static,
     ) -> Result<T, Setback>
@@ -197,8 +198,10 @@ impl Loader {
         let attempt = async move {
             let began = Instant::now();
             let outcome = work(loader.clone(), own.clone()).await;
-            let trouble = loader.relay.storage_trouble_for(own.digest);
-            SharedAttempt { outcome, as_of: trouble.map_or(began, |trouble| trouble.seen) }
+            // The trouble is the whole version's, and any good read may have ended it.
+            let trouble = || Some(loader.relay.storage_trouble_for(own.digest)?.seen);
+            let as_of = loader.relay.last_refusal(own.digest, &lacked).or_else(trouble).unwrap_or(began);
+            SharedAttempt { outcome, as_of }
         };
         match running.join((model.digest, part), attempt).await {
             SharedAttempt { outcome: Err(Setback::Final(refusal)), as_of } if as_of < asked => {

@@ -6,11 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Failure, Node, Reason};
+use chainload_chain::{Failure, Reason};
 use chainload_model::{ChunkId, ChunkSet, ModelRef};
 
 /// More than a head and its borrowers have in flight.
 const MAX_FAILURES: usize = 256;
+/// Less than a hopeless load takes to ask, so that no load fails on what storage said before it began.
+const MEMORY: Duration = Duration::from_secs(1);
 /// For what our own loads want, and so try again by themselves.
 const OWN_MEMORY: Duration = Duration::from_secs(60);
 
@@ -47,11 +49,18 @@ impl Refusals {
         })
     }
 
+    /// When our storage last refused one of these.
+    pub fn latest(&self, chunks: &ChunkSet) -> Option<Instant> {
+        let is_of_them =
+            |failure: &Failure| matches!(*failure, Failure::BadSource(it, _) if chunks.contains(it));
+        self.failures.iter().find(|(_, failure, _)| is_of_them(failure)).map(|&(.., at)| at)
+    }
+
     /// With no chunk, the inquiry is for the manifest.
     pub fn refuses(&self, model: &ModelRef, chunk: Option<ChunkId>) -> bool {
         let is_wanted =
             self.wanted.iter().any(|(name, part)| name == model && chunk.is_none_or(|it| part.contains(it)));
-        let memory = if is_wanted { OWN_MEMORY } else { Node::PROOF };
+        let memory = if is_wanted { OWN_MEMORY } else { MEMORY };
         let mut recent = self.failures.iter().take_while(|(.., at)| at.elapsed() < memory);
         let spares = |failure: &Failure| matches!(*failure, Failure::BadSource(it, _) if Some(it) != chunk);
         recent.any(|(name, failure, _)| name == model && !spares(failure))
