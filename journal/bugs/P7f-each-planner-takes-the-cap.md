@@ -16,4 +16,4 @@ Dividing the cap by the number of possible planners would starve loads, as it di
 ## Fixed
 
 A planner takes the share of the cap that the domains in its reach make up. A domain that has not answered, or has been silent for 2 s, may have a planner of its own. The test above passes.
-So a dark rack costs a capped fleet that rack's share until the registry forgets it. With `--cross-domain false`, a domain whose senior is silent still takes the whole cap, which the manual now says.
+So a dark rack costs a capped fleet that rack's share until the registry forgets it. With `--cross-domain false`, see [P502](P502-silent-senior-lifts-the-cap.md).

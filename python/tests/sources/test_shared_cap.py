@@ -49,3 +49,20 @@ def test_a_domain_that_reads_alone_soon_has_the_cap_though_the_senior_is_paused(
         assert code == 0
         # The cap takes 2 s, and a frozen node may cost 10.
         assert reads[-1] - reads[0] < 12
+
+
+def test_domains_go_on_sharing_the_cap_however_long_the_senior_is_paused(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"w.bin": os.urandom(40 * CHUNK)})
+    with Server(lambda it: served(it, cluster.store)) as store:
+        flags = {"store": store.url, "cross_domain": "false", "max_storage_rate": "2MiB"}
+        senior = cluster.add_agent("first", **flags)
+        wait_until(lambda: senior.command("status").stdout.startswith("1 node"))
+        loaders = [cluster.add_agent(f"rack{number}", **flags) for number in range(4)]
+        wait_until(lambda: all(it.command("status").stdout.startswith("5 nodes") for it in loaders))
+        senior.process.send_signal(signal.SIGSTOP)
+        began = time.monotonic()
+        loads = [loader.spawn("run", ref, "--", "true") for loader in loaders]
+        codes, took = [it.wait(90) for it in loads], time.monotonic() - began
+        senior.process.send_signal(signal.SIGCONT)
+    assert codes == [0] * 4
+    assert took > 16, "the four copies take 20 s of the cap"

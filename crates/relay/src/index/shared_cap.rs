@@ -1,16 +1,9 @@
 //! Domains that do not feed each other have no common planner, but they share `--max-storage-rate`.
 //!
-//! While one has something to read, its planner keeps a connection to the fleet's senior, which tells it how many do.
-//! Nothing is stored, and no load waits for it: a domain that gets no answer for a while takes the whole cap.
+//! While one has something to read, its planner keeps a connection to the fleet's three seniors, which tell it how many do.
+//! Nothing is stored, and no load waits for it: a domain that gets no answer from any for a while takes the whole cap.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use chainload_transport::{
     Caller,
@@ -18,6 +11,8 @@ use chainload_transport::{
     protocol::{Hello, step},
 };
 use chainload_wire::{Connection, frame};
+use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -25,6 +20,8 @@ use tokio::{
 
 use crate::membership::Membership;
 
+/// So many count, each by itself. The highest count goes, since some domains may not reach them all.
+const SENIORS: usize = 3;
 const BETWEEN_COUNTS: Duration = Duration::from_millis(250);
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
 /// Outlasts a dead senior's registration.
@@ -52,33 +49,31 @@ pub async fn count(
 ) {
     let tell = |count: u16| _ = domains.send_if_modified(|it| std::mem::replace(it, count) != count);
     while reads.wait_for(|&reads| reads).await.is_ok() {
-        let is_counted = AtomicBool::new(false);
+        let counts = Mutex::new([None::<(u16, Instant)>; SENIORS]);
+        let highest =
+            || counts.lock().iter().flatten().filter(|it| it.1.elapsed() < COUNT_LASTS).map(|it| it.0).max();
         let guess = async {
-            // Until the senior has answered, all may be reading.
+            // Until a senior has answered, all may be reading.
             let known = membership.view.borrow().as_ref().map_or(1, |view| view.seats.len());
             tell(known.clamp(1, u16::MAX.into()) as u16);
             sleep(GUESS_LASTS).await;
-            if !is_counted.load(Relaxed) {
-                tell(1);
+            loop {
+                tell(highest().unwrap_or(1));
+                sleep(BETWEEN_CALLS).await;
             }
         };
-        let keep_count = async {
-            let mut heard = Instant::now();
+        let keep_count = async |rank: usize| {
             loop {
                 let hear = |count| {
-                    heard = Instant::now();
-                    is_counted.store(true, Relaxed);
-                    tell(count)
+                    counts.lock()[rank] = Some((count, Instant::now()));
+                    tell(highest().unwrap_or(count))
                 };
-                _ = follow_senior(&caller, &membership, hear).await;
-                if heard.elapsed() > COUNT_LASTS {
-                    tell(1);
-                }
+                _ = follow_senior(&caller, &membership, rank, hear).await;
                 sleep(BETWEEN_CALLS).await;
             }
         };
         tokio::select! {
-            _ = async { tokio::join!(guess, keep_count) } => {}
+            _ = async { tokio::join!(guess, join_all((0..SENIORS).map(&keep_count))) } => {}
             _ = async { reads.wait_for(|&reads| !reads).await.is_ok() } => tell(1),
         }
     }
@@ -87,9 +82,10 @@ pub async fn count(
 async fn follow_senior(
     caller: &Caller,
     membership: &Membership,
+    rank: usize,
     mut hear: impl FnMut(u16),
 ) -> io::Result<()> {
-    let senior = || Some(membership.view.borrow().as_ref()?.seats.first()?.addr);
+    let senior = || Some(membership.view.borrow().as_ref()?.seats.get(rank)?.addr);
     let peer = senior().ok_or(io::ErrorKind::NotFound)?;
     let mut connection = caller.call(peer, &Hello::Reading).await?;
     while senior() == Some(peer) {
