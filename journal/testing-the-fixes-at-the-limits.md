@@ -66,7 +66,7 @@ Twenty stretches for the record, tags, `gc` and power cuts ran on ae92168f.
 | promise | stretch | what it saw | verdict |
 | --- | --- | --- | --- |
 | 6 | `collapse`, `collapse-pair` | A healthy node waited 10.4 and 10.9 s, in 2 of 228 trials. | P5 and P6. |
-| 4 | `calm-slow` | A node on a slow link with a queue of 2 s lost etcd and storage, and got no chunk for 102 s. | **Not traced.** It may be P12. |
+| 4 | `calm-slow` | A node on a slow link with a queue of 2 s lost etcd and storage, and got no chunk for 102 s. | [P500](bugs/P500-messages-fill-a-slow-planners-link.md). |
 | 193, 66 | `orders` | Two nodes kept a copy that they had loaded while etcd was down, or just restored. | Keeping wins. |
 | 193, 66 | `orders`, `orders-rotating` | Two kept a copy that they had loaded 0.1 to 0.3 s before an eviction that called them absent. | Keeping wins. Each was cut off from etcd, or had yet to register again, from before the load until after the eviction. |
 | 209 | `declared-tight` | A declared model was staged and never pinned, below one that does not fit on the disk. | [D500](bugs/D500-pin-gives-way-for-nothing.md). |

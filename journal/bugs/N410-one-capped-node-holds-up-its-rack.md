@@ -9,5 +9,6 @@ Status: open
 In the simulator it is taken for fallen after 100 s, and a chunk is then read twice.
 
 **Not tried.** A leader now hears its members' caps, and could give no permit to one whose cap is far below another loader's.
+But on a first load nobody knows yet what a link with no cap carries, and one chunk of the first grant already takes 20 s to pass on.
 
 **Test.** `one_node_with_a_low_cap_on_sending_holds_up_no_mate`, in `testing/sim/tests/sim/budget.rs`, is expected to fail.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Action, Addr, Outcome, Source, Time, lot, ms,
@@ -19,8 +19,8 @@ use crate::{
 const WIDENING: usize = 4;
 /// A no may have had a passing cause. It lasts this long, or half as long as the load has had no chunk.
 const NO_LASTS: Time = ms(10_000);
-/// With the inquiry and the canvass that follow, a hopeless load still fails within a minute.
-const RESTART: Time = ms(15_000);
+/// Outlasts a freeze of 20 s. The canvass runs meanwhile, so a hopeless load still fails within a minute.
+const RESTART: Time = ms(25_000);
 /// Each costs a load that is about to fail a call.
 const MAX_SUPPLIERS: usize = 32;
 
@@ -36,6 +36,8 @@ pub struct Canvass {
     suppliers: Vec<Addr>,
     /// When one of them last did.
     supplied: Time,
+    /// What one of them had begun to give us, and has not come since.
+    broken_off: ChunkSet,
     /// What our last helper could not read. The next is sought at once.
     unread: Option<ChunkId>,
     /// The load is to fail, unless someone can help.
@@ -66,7 +68,9 @@ impl Canvass {
     pub fn handle_new_part(&mut self, now: Time) {
         let mut suppliers = std::mem::take(&mut self.suppliers);
         suppliers.retain(|_| now < self.supplied + INQUIRY);
-        *self = Self { suppliers, supplied: self.supplied, ..Self::new(now) };
+        let broken_off =
+            if suppliers.is_empty() { ChunkSet::default() } else { std::mem::take(&mut self.broken_off) };
+        *self = Self { suppliers, supplied: self.supplied, broken_off, ..Self::new(now) };
     }
 
     pub fn hunger(&self, now: Time) -> Time {
@@ -84,7 +88,9 @@ impl Canvass {
             former_mates.contains(it)
                 || lines.known_failure(*it, self.supplied.saturating_sub(RESTART)).is_some()
         };
-        lines.now < self.supplied + RESTART && self.suppliers.iter().any(is_lost)
+        // Only a planner may have proof of a freeze yet.
+        lines.now < self.supplied + RESTART
+            && (!self.broken_off.is_empty() || self.suppliers.iter().any(is_lost))
     }
 
     /// Returns whether the load may fail now. If not, [`Self::poll`] says when.
@@ -99,6 +105,11 @@ impl Canvass {
             self.handle_own_read(outcome, now);
         }
         // A peer is asked only for what it has offered.
+        match (source, outcome) {
+            (_, Outcome::Landed) => _ = self.broken_off.remove(chunk),
+            (Source::Peer(_), Outcome::Failed) => _ = self.broken_off.insert(chunk),
+            _ => {}
+        }
         let is_first_try =
             matches!((source, outcome), (Source::Peer(by), Outcome::Failed) if !self.suppliers.contains(&by));
         if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed || is_first_try) {
@@ -112,8 +123,8 @@ impl Canvass {
         // The last sound chunks of a bad source may still be going round.
         if has_landed && (is_helper || !self.is_last_resort || self.question() == Some(chunk)) {
             let fed = if is_helper { self.fed } else { now };
-            let suppliers = std::mem::take(&mut self.suppliers);
-            *self = Self { fed, suppliers, supplied: self.supplied, helper: self.helper, ..Self::new(now) };
+            let Self { suppliers, supplied, broken_off, helper, .. } = std::mem::take(self);
+            *self = Self { fed, suppliers, supplied, broken_off, helper, ..Self::new(now) };
         } else if let Some(helper) = self.helper.filter(|_| is_helper) {
             self.note_refusal(helper, now);
             (self.helper, self.unread) = (None, Some(chunk));

@@ -58,7 +58,9 @@ impl Member {
         let Some(blame) = self.blame.as_ref().filter(|_| self.want != Want::Nothing) else { return false };
         let hunger = self.canvass.hunger(lines.now);
         // It runs beside the planner's inquiry, so that the silent are not waited for twice.
-        let is_stuck = hunger > STUCK && self.waits_until < lines.now;
+        let is_stuck = hunger > STUCK
+            && (self.waits_until < lines.now
+                || self.canvass.has_just_lost_a_supplier(&self.former_mates, lines));
         // A part is also told to wait for others' loads, which may take any time.
         let is_left_out =
             hunger > PENALTY && self.load.as_ref().is_some_and(|it| it.needs.part != Part::WHOLE);

@@ -28,6 +28,7 @@ impl Member {
         let is_reading = match (running, is_blaming) {
             (Some(load), true) => {
                 load.head.is_borrowing(lines.now)
+                    || load.downloader.awaits_silent_peer(lines)
                     || self.canvass.has_just_lost_a_supplier(&self.former_mates, lines)
             }
             (Some(load), false) if load.head.own_failures() > 0 => {

@@ -293,6 +293,12 @@ impl Downloader {
         self.upstreams.iter().map(|upstream| &upstream.window)
     }
 
+    /// Whether one has fallen silent in the middle of a fetch. That fetch will soon be broken off.
+    pub fn awaits_silent_peer(&self, lines: &Lines) -> bool {
+        let is_silent = |up: &Upstream| up.conn.is_some_and(|conn| lines.overdue(conn) > BEAT);
+        self.upstreams.iter().any(|up| !up.window.is_empty() && is_silent(up))
+    }
+
     /// A fetch that has outlived the stall limit is slow, but getting somewhere. That explains silence
     /// from other peers, and does not explain garbage.
     pub fn is_crawling(&self, now: Time) -> bool {

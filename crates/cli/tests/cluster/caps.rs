@@ -115,6 +115,19 @@ fn planners_that_work_side_by_side_share_the_cap_on_storage() -> Result<()> {
 }
 
 #[test]
+fn the_sides_of_a_split_domain_share_the_cap_on_storage() -> Result<()> {
+    let agent_args = vec!["--max-storage-rate=200000".into()];
+    let cluster = start_joined(Spec { agent_args, ..Spec::new(BINARY, &[4]) })?;
+    let model = cluster.publish("m", Shape { files: 1, chunk_bytes: 50_000, ..Shape::of(1_000_000) })?;
+    let _cuts = cluster.all().map(|node| cluster.strike(Fault::Cut, &[node])).collect::<Result<Vec<_>>>()?;
+    let since = Instant::now();
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    let took = since.elapsed();
+    known_bug("P501", "beyond the cap", || assert!(took.as_secs() >= 19, "beyond the cap, in {took:?}"));
+    Ok(())
+}
+
+#[test]
 fn many_versions_share_the_budget_of_readers() -> Result<()> {
     // No read ends within this test, so all who have begun one are reading at once.
     let (rates, agent_args) =

@@ -122,3 +122,33 @@ fn loads_that_a_mate_feeds_wait_for_the_only_holder_to_restart() {
         }
     }
 }
+
+/// Storage refuses everyone, and all but the only holder load from 1 s on.
+fn fed_by_one_holder(sizes: &[usize]) -> Scenario {
+    let loaders = (0..sizes.iter().sum()).filter(|&it| it != 1).collect();
+    racks(sizes)
+        .at(0.0, Step::Hold(Who::Host(1), 0, 1.0))
+        .at(0.0, for_seconds(300.0, Who::All, Fault::Denied))
+        .at(1.0, Step::Load(Who::Hosts(loaders), 0))
+}
+
+#[test]
+fn loads_that_a_mate_feeds_wait_20_seconds_for_the_only_holder_and_not_for_ever() {
+    for (sizes, loads) in [(&[6][..], 5), (&[2, 2], 3)] {
+        for fault in [Fault::Freeze, Fault::Cut(Cut::Both), Fault::Crash] {
+            for (away, failed) in [(20.0, 0), (200.0, loads)] {
+                for report in play(fed_by_one_holder(sizes).at(2.0, for_seconds(away, Who::Host(1), fault))) {
+                    assert_eq!(report.failed_loads, failed, "{sizes:?}, {fault:?} for {away} s: {report}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_load_that_begins_while_the_only_holder_restarts_waits_for_it() {
+    let reports = play(fed_by_one_holder(&[2]).at(0.8, for_seconds(3.0, Who::Host(1), Fault::Crash)));
+    chainload_abilities::known_bug("N503", "did not wait", || {
+        reports.iter().for_each(|it| assert_eq!(it.failed_loads, 0, "it did not wait: {it}"))
+    });
+}

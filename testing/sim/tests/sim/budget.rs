@@ -197,3 +197,21 @@ fn one_node_with_a_low_cap_on_sending_holds_up_no_mate() {
         play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) < 25.0, "held up: {it}"));
     });
 }
+
+/// The cap needs 12.5 s.
+#[test]
+fn dead_domains_keep_no_share_of_the_cap_while_etcd_is_down() {
+    let mut scenario = racks(&[1; 12])
+        .at(0.0, Step::Load(Who::All, 1))
+        .at(10.0, crate::for_good(Who::All, Fault::NoEtcd))
+        .at(10.0, crate::for_good(Who::Hosts((1..12).collect()), Fault::Crash))
+        .at(12.0, load(0));
+    scenario.models.push(Model { bytes: 1000, files: 1, chunk_bytes: 1000 });
+    scenario.fleet.max_storage_rate = Some(4_000_000);
+    let reports = play(scenario);
+    chainload_abilities::known_bug("P503", "held back", || {
+        reports
+            .iter()
+            .for_each(|it| assert!(it.slowest(false).max(it.slowest(true)) < 120.0, "held back: {it}"))
+    });
+}

@@ -1,6 +1,7 @@
 //! Links that were always hundreds of times slower than their neighbours', with plain queues. Nothing fails.
 
-use chainload_sim::{Model, Scenario, Step, Who};
+use chainload_abilities::known_bug;
+use chainload_sim::{Fleet, Model, Scenario, Step, Time, Who};
 
 use crate::{LOAD_ALL, assert_copies_at_most, load, play, racks};
 
@@ -92,4 +93,23 @@ fn a_rack_whose_links_or_storage_are_slow_for_ten_minutes_reads_one_copy() {
         scenario.fleet.storage_per_node *= storage;
         assert_copies_at_most(1.0, scenario.at(0.0, load(0)).at(late, LOAD_ALL));
     }
+}
+
+/// On real links, a queue that messages keep full also drops calls to storage and to the registry.
+#[test]
+fn messages_leave_half_of_a_link_of_100_kilobits_to_chunks() {
+    let speeds = vec![1.0, 4.0, 1.0, 4.0, 1.0, 16.0, 16.0, 16.0, 16.0, 16.0, 1.0, 4.0];
+    let mut fleet = Fleet { node_speeds: speeds.clone(), ..Fleet::larkspur(vec![4, 4, 3, 1], 1.0) };
+    (fleet.link, fleet.uplink, fleet.storage_per_node) = (12_500.0, 500e3, 200e3);
+    (fleet.queue, fleet.buffer_bytes, fleet.small_first) = (Time::from_secs(2), 15_000, false);
+    let model = Model { bytes: 200_000, files: 7, chunk_bytes: 4096 };
+    let mut most = 0.0_f64;
+    for report in play(Scenario::new(fleet, model).at(0.0, LOAD_ALL)) {
+        for (traffic, speed) in report.traffic.iter().zip(&speeds) {
+            // Each way, with the headers of a packet and of its acknowledgement.
+            let bytes = (traffic.bytes + traffic.messages * 132) as f64 / 2.0;
+            most = most.max(bytes / report.slowest(false) / (12_500.0 * speed));
+        }
+    }
+    known_bug("P500", "of a link", || assert!(most < 0.5, "messages took {most:.2} of a link"));
 }
