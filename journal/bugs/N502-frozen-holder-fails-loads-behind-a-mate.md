@@ -17,6 +17,8 @@ Status: fixed
 
 Counting the silent peer cured the freezes that were left. On real processes, no load failed in eight plays.
 
+The longer wait at first made `crowded` 61410 take over a minute to fail, since a supplier that gave wrong bytes was waited for too. Such a one no longer is.
+
 **Cost.** A hopeless load fails up to 25 s later if a supplier has stopped. With the holder gone for good, real loads failed after 28 to 37 s.
 
 **Test.** `loads_that_a_mate_feeds_wait_20_seconds_for_the_only_holder_and_not_for_ever`, in `testing/sim/tests/sim/absent_helpers.rs`.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    Action, Addr, Outcome, Source, Time, lot, ms,
+    Action, Addr, Cause, Outcome, Source, Time, lot, ms,
     talk::Lines,
     timing::{ANSWER, IDLE_BEAT, INQUIRY, STALL},
 };
@@ -85,8 +85,9 @@ impl Canvass {
     /// It may only be restarting. We would wait for it in any case, but those whom we feed do not know of it.
     pub fn has_just_lost_a_supplier(&self, former_mates: &[Addr], lines: &Lines) -> bool {
         let is_lost = |it: &Addr| {
-            former_mates.contains(it)
-                || lines.known_failure(*it, self.supplied.saturating_sub(RESTART)).is_some()
+            // One that gives wrong bytes has not gone away, so there is nothing to wait for.
+            let failure = lines.known_failure(*it, self.supplied.saturating_sub(RESTART));
+            former_mates.contains(it) || failure.is_some_and(|it| !matches!(it.cause(), Cause::Faulty(_)))
         };
         // Only a planner may have proof of a freeze yet.
         lines.now < self.supplied + RESTART
