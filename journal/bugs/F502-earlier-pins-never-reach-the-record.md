@@ -7,10 +7,11 @@ Status: fixed
 
 **Cause.** Only a command was copied to the record, as it was settled.
 
-**Fix.** Once in each start, a node gives the record those of its own pins that it lacks, unless an order that the node has yet to obey ends them.
+**Fix.** After each start, and when pins turn up, a node gives the record those of its own pins that it lacks, unless an order that the node has yet to obey ends them.
 It first waits for a random time of up to 0.2 s for each node of the fleet, and writes nothing if the record has its 512.
 
 The copy first had a new number, and the node obeyed it like a new `pin`. A separate test showed that it then won over a missed `unpin --fleet`, in two ways. It is now numbered just above the node's own mark.
+That number is no date, so an old backup's `unpin` then beat it. The copy now also says when it was made.
 
 **Weighed.** To repeat each as a local `pin` needs no new rule, but would win over an `unpin --fleet` that the node had missed.
 

@@ -3,7 +3,7 @@
 //! An order is only ever taken from this agent's own registry, so an agent of a copy of that registry commands nobody.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -124,15 +124,20 @@ impl Orders {
         );
     }
 
-    /// Once in each start, and the later the larger the fleet, since all its nodes may have been upgraded together.
+    /// Once for each set of pins, and the later the larger the fleet, since all its nodes may have been upgraded together.
     async fn copy_earlier_pins(&self) {
+        let mut copied = BTreeSet::new();
         while self.obeys_by_itself() && self.registry.is_shared() {
             sleep(BETWEEN_LOOKS).await;
+            let pins = self.cache.manage().operators_pins();
+            if pins.is_subset(&copied) {
+                continue;
+            }
             let nodes = self.registry.view().borrow().as_ref().map(|it| it.members.len() * it.seats.len());
             sleep(BETWEEN_COPIES * fastrand::u32(..=nodes.unwrap_or(0) as u32)).await;
             let is_reviewed = || self.look().is_some_and(|it| it.trouble.is_none());
             if self.registry.is_connected() && is_reviewed() && self.marks.copy_earlier_pins().await {
-                return;
+                copied = pins;
             }
         }
     }
@@ -382,14 +387,14 @@ impl Orders {
         }
         let mut outcome = match duty {
             Duty { action: Action::Pin, is_local: true, model, .. } => {
-                outcome_of(self.manager.pin_again(model, duty.number).await)
+                outcome_of(self.manager.pin_again(model, duty.date).await)
             }
-            _ => self.act(duty.action, &duty.model, Some(duty.number)).await,
+            _ => self.act(duty.action, &duty.model, Some(duty.date)).await,
         };
         if outcome == Outcome::Loading {
             sleep(MOMENT).await;
             if !is_over() {
-                outcome = self.act(duty.action, &duty.model, Some(duty.number)).await;
+                outcome = self.act(duty.action, &duty.model, Some(duty.date)).await;
             }
         }
         let is_over = self.marks.change(|it| it.handle_outcome(duty, &outcome, is_told));

@@ -54,6 +54,8 @@ pub struct Duty {
     pub action: Action,
     pub model: ModelRef,
     pub number: u64,
+    /// It still stood then.
+    pub date: u64,
     /// The node had confirmed it, and has since lost its state.
     pub is_local: bool,
 }
@@ -316,7 +318,8 @@ impl Obeyed {
             let done = self.versions.get(&model.digest).cloned().unwrap_or_default();
             let mut orders =
                 wanted.orders.iter().filter(|it| it.model.digest == model.digest && me.is_meant_by(it));
-            let last = orders.find(|it| matches!(it.verb, Verb::Pin | Verb::Unpin));
+            let last = orders
+                .find(|it| it.verb == Verb::Pin || it.verb == Verb::Unpin && !me.had_declared(it, wanted));
             (!done.is_pinned_by_order && done.command.is_none() && done.unpin == 0)
                 && last.is_none_or(|it| {
                     it.number <= done.pin && (it.verb == Verb::Unpin || it.local_to.is_none())
@@ -409,7 +412,8 @@ impl Done {
             (held.is_some_and(|it| it.is_pinned), None, None::<Duty>);
         for order in orders {
             let (number, is_local) = (order.number, order.local_to.is_some());
-            let duty = |action| Some(Duty { action, model: order.model.clone(), number, is_local });
+            let date = number.max(order.copied);
+            let duty = |action| Some(Duty { action, model: order.model.clone(), number, date, is_local });
             match order.verb {
                 Verb::Evict if number <= self.refused.max(self.evicted) => {}
                 Verb::Evict if number <= self.copy => self.conclude(number, me.had_declared(order, wanted)),

@@ -40,6 +40,9 @@ pub struct Order {
     /// The node on which it was given, if it is for that one alone.
     #[serde(skip)]
     pub local_to: Option<String>,
+    /// When a local one was copied to the record. Its number may be far lower.
+    #[serde(skip)]
+    pub copied: u64,
     #[serde(skip)]
     key: String,
 }
@@ -61,6 +64,8 @@ struct Local {
     did: Verb,
     to: ModelRef,
     number: u64,
+    #[serde(default)]
+    copied: u64,
 }
 
 /// For each group of versions, the number of the last order that has been dropped.
@@ -89,16 +94,29 @@ impl Order {
     pub(super) fn all_in(wishes: &Wishes) -> impl Iterator<Item = Self> {
         wishes.iter().filter_map(|(key, value)| {
             let local = || {
-                let Local { node, did, to, number } = Local::deserialize(value).ok()?;
-                Some(Self { local_to: Some(node), ..Self::new(did, &to, &Targets::default(), number) })
+                let Local { node, did, to, number, copied } = Local::deserialize(value).ok()?;
+                Some(Self {
+                    local_to: Some(node),
+                    copied,
+                    ..Self::new(did, &to, &Targets::default(), number)
+                })
             };
             Some(Self { key: key.clone(), ..Self::deserialize(value).ok().or_else(local)? })
         })
     }
 
     pub fn new(verb: Verb, model: &ModelRef, targets: &Targets, number: u64) -> Self {
-        let (declared_on, local_to, key) = Default::default();
-        Self { verb, model: model.clone(), targets: targets.clone(), number, declared_on, local_to, key }
+        let (declared_on, local_to, copied, key) = Default::default();
+        Self {
+            verb,
+            model: model.clone(),
+            targets: targets.clone(),
+            number,
+            declared_on,
+            local_to,
+            copied,
+            key,
+        }
     }
 
     /// Whether it is a pin that some node must still have, beside these orders for its version.
@@ -162,7 +180,7 @@ pub fn end_evicted(edit: &mut Edit, model: &ModelRef, targets: &Targets, number:
 
 /// Keeps a `pin` or `unpin` that was given on a node, for the day that it loses its state. It is replayed as order `number`.
 pub fn keep_local(edit: &mut Edit, node: &str, verb: Verb, model: &ModelRef, number: u64) {
-    let local = Local { node: node.into(), did: verb, to: model.clone(), number };
+    let local = Local { node: node.into(), did: verb, to: model.clone(), number, copied: edit.number };
     edit.put(format!("local/{node}/{}", model.digest.short()), json!(local), None);
 }
 

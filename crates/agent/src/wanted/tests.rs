@@ -491,10 +491,32 @@ fn the_copy_of_an_earlier_pin_gives_it_back_but_loses_to_an_unpin_that_the_node_
         }
     }
     assert_eq!(node.catch_up(&mut restored, None), 0);
+    assert_eq!(Machine::new("me").review(&restored).pins[0].date, 3000);
     for mut node in [node, Machine::new("me")] {
         node.catch_up(&mut record, None);
         assert_eq!(node.pinned, [kept].into());
     }
+}
+
+#[test]
+fn an_unpin_that_a_declaration_has_refused_does_not_keep_a_pin_from_being_copied() {
+    let (mut record, mut node) = (Record::default(), Machine::new("me"));
+    (node.cached, node.pinned) = ([0].into(), [0].into());
+    node.catch_up(&mut record, None);
+    let declared = [Rollout { declared: Some("m".into()), pin: true, ..rollout(0, 0) }];
+    record.edit(|it| _ = declare(it, &declared, &BTreeMap::new()));
+    record.order(Verb::Unpin, 0, 0);
+    node.catch_up(&mut record, None);
+    assert_eq!(node.obeyed.uncopied(&[model(0)], &record.wanted(), &node.me), [&model(0)]);
+}
+
+#[test]
+fn an_eviction_that_is_put_back_takes_no_later_load_from_a_blank_node() {
+    let mut record = Record { date: 1000, ..Record::default() };
+    record.order(Verb::Evict, 0, 0);
+    let mut node = Machine::with([0], &mut Record::default());
+    node.catch_up(&mut record, None);
+    chainload_abilities::known_bug("F507", "it is gone", || assert!(node.cached.contains(&0), "it is gone"));
 }
 
 #[test]

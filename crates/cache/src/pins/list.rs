@@ -453,6 +453,18 @@ fn whichever_list_gives_way_no_replayed_order_or_declaration_undoes_an_operators
 }
 
 #[test]
+fn an_unpin_from_before_a_late_mount_stands_though_a_declaration_has_followed() {
+    let (digest, mut true_one, mut list) = (Digest([1; 32]), List::default(), List::default());
+    true_one.pin(digest, "m".into(), None, 10);
+    list.command(digest, None, 20);
+    list.note_unpinned_here(digest);
+    list.pin_as_declared(digest, "m".into(), 30);
+    list.give_way_to(true_one);
+    let declared = Vec::from_iter(list.declared_pins());
+    chainload_abilities::known_bug("F506", "it is back", || assert_eq!(declared, [digest], "it is back"));
+}
+
+#[test]
 fn copies_that_have_parted_lose_none_of_each_others_later_commands() {
     let [ended, on_disk, beneath] = [1, 2, 3].map(|it| Digest([it; 32]));
     let mut stale = List::default();
