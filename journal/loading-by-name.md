@@ -22,7 +22,7 @@ goes to the client unchanged. A client before 0.26 or from 3.0 on is left alone.
   can write there, and an eviction would delete what it saved. So it is a real folder of links, one for each command, in `~/.cache/chainload-by-name`. At the end only our own links are deleted. What was saved there stays, and is hard-linked or copied into the user's snapshot, where it [replaces nothing](bugs/E210-second-save-is-not-seen.md).
 - **The user has the same commit.** A file there that is still the client's link to its blob is read from memory. Any other, such as an edited `config.json`, is theirs to see. The blob's date against the link's tells, and a wrong guess only reads from their disk.
 - **A file that our copy lacks** is fetched by the client at that commit. The user's branch is made only if they have none, and only for a single file, as the client would.
-- **A branch that has moved** is noted in a file, so that a worker which only looks in the cache does not get the older commit's weights beside the newer one's config. A command that began without the hub [keeps our commit](bugs/E500-moved-branch-gives-a-mix.md).
+- **A branch that has moved** is noted in a file, so that a worker which only looks in the cache does not get the older commit's weights beside the newer one's config.
 - **A job that inherits the variables** has no lease. The hook answers only while an ancestor has the lease's descriptor.
 - **Where the hook lies.** In the home before `/tmp`: an inherited `PYTHONPATH` may reach a machine where anybody could make that folder.
 - **Views that 0.4.0 left** are not read, merged or deleted. That merge is what lost files.

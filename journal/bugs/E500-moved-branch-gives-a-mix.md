@@ -1,19 +1,20 @@
 # E500. Once the hub's branch has moved, a job by name mixes two commits
-Status: fixed
+Status: open
 
 **Found by** a separate test of the clients, by a model. 0.4.0 has it too.
 
 **How it showed.** Our copy was of commit A, and the hub was at B. After one 503, or a first look with `local_files_only`, a job had A's config. Its next call gave B's files, and it exited with 0.
 
-**Cause.** The hook took the branch to be ours until the hub said otherwise, even if it had given our files by then.
+**Cause.** The hook takes the branch to be ours until the hub says otherwise, even if it has given our files by then.
 
-**Fix.** A command's first call for a branch leaves a note, which only one of its processes can make. If that call had no word from the hub, the command keeps our commit for as long as the hub names the commit that it first named.
+**Tried, and undone.** A command that had begun with no word from the hub [kept our commit](E500-keep-our-commit.patch) until it saw the branch move. That passed all three cases.
+A separate test, by a model, then got three wrong answers with no fault. A job that looked in the cache, pushed and downloaded had the old weights. A call with `local_dir`, or `model_info`, gave B beside our A.
+And transformers listed B's chat templates at the hub, and asked us for them. Those were worse: the client itself mixes as we do now, for a user whose cache is at A.
 
 | other option | why not |
 | --- | --- |
-| Keep to the first answer for good | A command that pushes to the hub and loads the result, or a server that polls it, would get the old weights. |
+| Raise once the hub names another commit | After any push, even of a README, every job that first looks in the cache would fail. |
 | Remember the move from one command to the next | The first command after a move would still get the mix. |
+| Go by the user's own branch when the hub is silent | Offline, `run` would then not give the version that it has printed. |
 
-**Test.** `test_a_command_that_has_had_our_copy_unasked_keeps_it_until_it_sees_the_branch_move`.
-
-**Cost.** Such a command misses a move that falls between its first look and the hub's first answer. It has the version that `run` printed.
+**Tests.** `test_a_command_gets_one_commit_of_a_branch_that_moved_before_it_began` is expected to fail. `test_a_command_that_has_looked_in_the_cache_gets_what_is_pushed_later` guards the undoing.

@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** The hook counts a weak lease as a lease, and took the files of a folder that had gone for the whole commit.
 
-**Fix.** A copy whose folder has gone answers nothing, so the client does as it would without `run`. The hook also goes by [the commit's own names](E400-snapshot-lacks-files-while-the-hub-fails.md) now.
+**Fix.** Once our folder has gone, the client answers, at our commit. At first it answered by the branch, and a separate test then got files of an older commit from the user's cache.
 
-**Test.** `test_a_copy_that_has_gone_answers_nothing`.
+**Test.** `test_a_copy_that_has_gone_keeps_its_commit`.

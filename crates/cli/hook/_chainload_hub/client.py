@@ -55,7 +55,7 @@ class Call:
         self.heard: str | None = None
 
     def ask(self, question: Callable[[], Any]) -> Any:
-        """Learns where the branch is. Returns the hub's answer or error about our commit, or None."""
+        """Learns where the branch is. Returns the hub's answer, its error about one file, or None."""
         if self.given.get("local_files_only"):
             return None
         try:
@@ -69,7 +69,7 @@ class Call:
             elif headers.get("X-Error-Code") != "EntryNotFound" or not commit:
                 return None  # The client too goes by what it has.
         self.heard = commit
-        return answer if self.pinned or self.copy.commit == commit else None
+        return answer
 
     def ask_about_repository(self) -> Any:
         api = self.given.get("self") or client("HfApi")(**self.among("endpoint", "headers", "user_agent"))
@@ -131,13 +131,16 @@ def hf_hub_download(call: Call) -> Callable[[], Any]:
                 branch.parent.mkdir(parents=True, exist_ok=True)
                 with branch.open("x") as file:
                     file.write(copy.commit)
-        return beside_ours(copy, name, found)
+        return found
 
     return download
 
 
 def snapshot_download(call: Call) -> Callable[[], Any]:
     answer, copy = call.ask_about_repository(), call.copy
+    # A lease that `--release-when-ready` has given up keeps no folder.
+    if not copy.ours.exists():
+        return lambda: call.pass_on(copy)
     names = copy.names if answer is None else {it.rfilename for it in answer.siblings}
     patterns = call.among("allow_patterns", "ignore_patterns")
     wanted = list(client("utils").filter_repo_objects(sorted(names or files_in(copy.ours)), **patterns))
@@ -164,14 +167,6 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     return add_the_rest if lacking or is_in_doubt else lambda: folder
 
 
-def beside_ours(copy: Copy, name: str, found: Any) -> Any:
-    """For what the client has found, since a file may name others in its folder, as ONNX's do."""
-    with suppress(OSError):
-        if isinstance(found, str) and os.path.exists(link := copy.file(name)):
-            return link
-    return found
-
-
 def incomplete(repo: str, folder: str, missing: list[str]) -> Any:
     errors = client("errors")
     cause = (
@@ -191,7 +186,7 @@ def try_to_load_from_cache(call: Call) -> Callable[[], Any]:
     if copy.is_absent(name):
         mark = client("_CACHED_NO_EXIST")
         return lambda: mark
-    return lambda: beside_ours(copy, name, call.pass_on(copy))
+    return lambda: call.pass_on(copy)
 
 
 def resolve_revision(call: Call) -> Callable[[], Any]:

@@ -19,7 +19,6 @@ from urllib.parse import quote
 VARIABLES = "_CHAINLOAD_HUB_"
 # The numbers under which the command itself has its leases.
 HANDED_DOWN = range(100, 116)
-UNASKED = "unasked"
 MOST_COMPARED_BYTES = 4 << 20
 
 
@@ -60,24 +59,13 @@ class Copy:
                 return False
 
     def is_at(self, branch: str, heard: str | None) -> bool:
-        """By what the hub last told any process of this command. It has just named `heard`.
-
-        Until the hub has spoken, `run`'s revision is ours. A command that has begun so must not get a mix,
-        so it keeps our commit until it has seen the branch move.
-        """
-        opening, first, last = (self.notes / f"{quote(branch, safe='')}@{it}" for it in range(3))
-        self.notes.mkdir(parents=True, exist_ok=True)
-        for note, word in (opening, heard or UNASKED), (first, heard):
-            with suppress(FileExistsError):
-                if word:
-                    note.symlink_to(word)
+        """By what the hub last told any process of this command, and until then by what `run` was given."""
+        note = self.notes / f"{quote(branch, safe='')}@"
         if heard:
-            relink(last, heard, self.notes)
-        began = str(target_of(opening))
-        now = heard or str(target_of(last) or began)
-        if began == UNASKED and branch == self.revision and now in (UNASKED, str(target_of(first))):
-            return True
-        return now == self.commit
+            self.notes.mkdir(parents=True, exist_ok=True)
+            relink(note, heard, self.notes)
+        now = heard or target_of(note)
+        return str(now) == self.commit if now else branch == self.revision
 
     def gives(self, name: str) -> bool:
         """Not if the user has put something else in its place."""
@@ -123,6 +111,13 @@ class Copy:
                     link.unlink(missing_ok=True)
                 elif target != wanted:
                     relink(link, wanted, self.notes)
+        # What earlier commands have saved to the snapshot's path with an ending.
+        for beside in theirs.parent.glob(f"{self.commit}?*"):
+            for file in [beside / it for it in files_in(beside)] if beside.is_dir() else [beside]:
+                link = self.links.parent / file.relative_to(theirs.parent)
+                with suppress(OSError):
+                    link.parent.mkdir(parents=True, exist_ok=True)
+                    link.symlink_to(file)
         return str(self.links)
 
 
@@ -130,8 +125,7 @@ def copies_of(repo: str, cache: str) -> list[Copy]:
     copies = (
         parse(value, repo, cache) for name, value in list(os.environ.items()) if name.startswith(VARIABLES)
     )
-    # A lease that `--release-when-ready` has given up keeps no folder.
-    return [it for it in copies if it.is_asked_for and it.is_leased() and it.ours.exists()]
+    return [it for it in copies if it.is_asked_for and it.is_leased()]
 
 
 parse = lru_cache(maxsize=None)(Copy)
