@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it`. The checker's stretch has not shown it since.
 
 **Cost.** A part of a whole coded copy is taken to have its share of the saving, which is not exact if the files compress unevenly.
+
+**It bred a bug,** which a separate test found at once. Only a version's first line in the file counted as coded, so a model that fitted beside a copy that two lines named was refused. Each line now has its share.
+The same test found that a copy which holds only a part had never counted as coded, in 0.4.0 either. `a_coded_copy_counts_with_its_size_however_it_is_declared` has both.

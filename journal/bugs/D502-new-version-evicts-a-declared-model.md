@@ -11,7 +11,7 @@ The checker saw the first model of a file evict the second, and spare the third,
 **Fix.** Rollouts' loads wait for due releases of pins, for up to 10 s. A declaration that was displaced while a higher rollout was under way is staged again once that has ended, and then evicts by its rank.
 That cannot go round in circles, since only a higher one's end brings a lower one back.
 
-The first test still failed in 1 run of 12, and then in 1 of 210. A pin left the list before the cache let its version go, so a release now counts until it has ended. And a plan from before the `apply` could pin again what had just been released.
+The first test still failed in 1 run of 12, and then in 1 of 210. A pin left the list before the cache let its version go, so a release now counts until it has ended. And a plan from before the `apply` could pin again what had just been released. With a pause of 300 ms put into that race, the test failed 12 times of 12 without the fix, and 0 of 24 with it.
 
 **Test.** `a_new_version_evicts_the_old_one_and_no_other_declared_model` and `a_declared_model_that_a_higher_one_displaces_comes_back_at_the_cost_of_others`.
 

@@ -15,4 +15,4 @@ Since [D7](D7-load-waits-for-its-own-version.md) the load is refused at once, an
 so a server that uses the pin with no lease would have lost them. Hard links would keep both copies whole, but the ledger cannot charge one file to two copies. That was not built.
 
 **Test.** `crates/cache/src/tests/rising.rs::a_pinned_version_rises_too` is expected to fail.
-The simulator's crowded seed 392 was once put down to this bug. Its cause was [D501](D501-passer-spreads-what-another-awaits.md).
+The simulator's crowded seed 392 was once put down to this bug. Its cause was [D501](D501-passer-spreads-what-another-awaits.md). Seeds 1901 and 3460, which CI does not play, do meet this one.

@@ -165,12 +165,19 @@ impl Cache {
         self.ledger().ranking = Ranking::new(highest_first.into_iter().map(Into::into));
     }
 
-    /// By how much the version's copy on disk is smaller for being coded, if it is whole.
-    pub fn bytes_saved_on_disk(&self, digest: Digest) -> u64 {
+    /// By how much the version's copy on disk is smaller for being coded. A part has its share of that, if it is held.
+    pub fn bytes_saved_on_disk(&self, digest: Digest, part: Option<&Part>) -> u64 {
         let ledger = self.ledger();
-        let whole =
-            ledger.versions.get(&digest).and_then(|it| it.on_disk()).filter(|it| it.replica.is_complete());
-        whole.map_or(0, |entry| (entry.replica.layout.space - entry.charge)[Tier::Disk])
+        let copy = ledger.versions.get(&digest).and_then(|it| it.on_disk());
+        let Some(entry) = copy.filter(|it| part.is_none_or(|part| it.replica.holds_part(part))) else {
+            return 0;
+        };
+        let (manifest, held) = (&entry.replica.manifest, entry.replica.held());
+        let saved = (entry.replica.layout.space_for(manifest, &held) - entry.charge)[Tier::Disk];
+        let share = |part: &Part| {
+            u128::from(saved) * u128::from(part.bytes()) / u128::from(manifest.bytes_of(&held).max(1))
+        };
+        part.map_or(saved, |it| share(it) as u64)
     }
 
     /// A rollout still counts on the version's copy on disk. Say so at least every few minutes.

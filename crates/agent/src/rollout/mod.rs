@@ -350,7 +350,7 @@ impl Rollouts {
             ours.iter().map(|it| (&it.rollout, &it.state)),
             || self.cache.manage().versions(),
             |version, part, place| self.cache.holds(version, part, place),
-            |version| self.cache.bytes_saved_on_disk(version),
+            |version, part| self.cache.bytes_saved_on_disk(version, Some(part)),
         )
     }
 

@@ -68,7 +68,7 @@ impl Rollouts {
                         Tier::Accel => (&mut caps.accel_bytes, 0),
                         Tier::Ram => (&mut caps.ram_bytes, 0),
                         Tier::Disk => {
-                            (&mut caps.disk_bytes, self.cache.bytes_saved_on_disk(copy.model.digest))
+                            (&mut caps.disk_bytes, self.cache.bytes_saved_on_disk(copy.model.digest, None))
                         }
                     };
                     *cap = cap.saturating_sub(bytes.saturating_sub(saved));

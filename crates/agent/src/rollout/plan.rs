@@ -99,7 +99,13 @@ pub fn plan(newest_first: &[Want], caps: Caps) -> Vec<Step> {
 /// For each declaration, in the file's order: a higher one that has yet to arrive, and may need its room.
 ///
 /// Each comes with the most that its bookkeeping may take. Too much costs a pin only until the higher has arrived.
+/// But it could also hide a higher one that fits, so the sums are made without it too.
 pub fn in_the_way(declared: &[(Want, u64)], caps: Caps) -> Vec<Option<usize>> {
+    let bare = in_the_way_with(&Vec::from_iter(declared.iter().map(|it| (it.0, 0))), caps);
+    in_the_way_with(declared, caps).into_iter().zip(bare).map(|(most, least)| most.or(least)).collect()
+}
+
+fn in_the_way_with(declared: &[(Want, u64)], caps: Caps) -> Vec<Option<usize>> {
     let as_if_loading = declared.iter().map(|&(want, slack)| {
         let cap_bytes = match want.tier {
             Some(Tier::Accel) => caps.accel_bytes,
@@ -157,6 +163,10 @@ impl Pool {
 
     fn new_bytes(&self, want: &Want) -> u64 {
         let Some(counted) = self.versions.get(&want.digest) else { return want.total_bytes };
-        want.chunks.map_or(0, |(manifest, chunks)| manifest.bytes_of(&chunks.without(counted)))
+        // Their share of its size, which is not that of its chunks if it is coded.
+        want.chunks.map_or(0, |(manifest, chunks)| {
+            let [new, all] = [&chunks.without(counted), chunks].map(|it| u128::from(manifest.bytes_of(it)));
+            (u128::from(want.total_bytes) * new / all.max(1)) as u64
+        })
     }
 }

@@ -31,7 +31,7 @@ pub struct Standing<'a> {
     part_is_in: Vec<Placement>,
     /// No one copy has it all in the accelerator, though the bytes of several may add up to that.
     lacks_in_accel: bool,
-    /// By coding, on the whole version.
+    /// By coding.
     saved_on_disk: u64,
 }
 
@@ -95,7 +95,7 @@ impl<'a> Standing<'a> {
         rollouts: impl Iterator<Item = (&'a Rollout, &'a Mutex<State>)>,
         list: impl FnOnce() -> Vec<VersionStatus>,
         holds: impl Fn(Digest, &Part, Placement) -> bool,
-        saved_on_disk: impl Fn(Digest) -> u64,
+        saved_on_disk: impl Fn(Digest, &Part) -> u64,
     ) -> Vec<Self> {
         let states = Vec::from_iter(rollouts.map(|(rollout, state)| (rollout, state.lock().clone())));
         // Listing looks at every lease, so a node with no rollout is spared it.
@@ -115,7 +115,8 @@ impl<'a> Standing<'a> {
                 .part
                 .iter()
                 .any(|(_, it)| !holds(rollout.model.digest, it, Placement::Only(Tier::Accel)));
-            let saved_on_disk = saved_on_disk(rollout.model.digest);
+            let saved_on_disk =
+                state.part.as_ref().map_or(0, |it| saved_on_disk(rollout.model.digest, &it.1));
             Self { rollout, state, copy: copy_of(rollout), part_is_in, lacks_in_accel, saved_on_disk }
         };
         states.into_iter().map(standing).collect()
@@ -214,12 +215,10 @@ impl<'a> Standing<'a> {
         }
     }
 
-    /// What coding saves counts for this copy alone, since it goes with it. A part has its share of that.
+    /// What coding saves counts for this copy alone, since it goes with it.
     fn bytes_in(&self, tier: Option<Tier>) -> u64 {
-        let Some((manifest, part)) = &self.state.part else { return 0 };
-        let saved = if tier == Some(Tier::Disk) { u128::from(self.saved_on_disk) } else { 0 };
-        let share = saved * u128::from(part.bytes()) / u128::from(manifest.total_bytes().max(1));
-        part.bytes().saturating_sub(share as u64)
+        let saved = if tier == Some(Tier::Disk) { self.saved_on_disk } else { 0 };
+        self.state.part.as_ref().map_or(0, |it| it.1.bytes().saturating_sub(saved))
     }
 
     /// Whether it evicts nothing, whichever tier the cache chooses: each is empty, or has room for all the rest.
@@ -273,7 +272,7 @@ fn a_load_that_ends_just_after_the_listing_does_not_seem_evicted() {
         Vec::new()
     };
     assert_eq!(
-        Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false, |_| 0)[0].want().attempt,
+        Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false, |_, _| 0)[0].want().attempt,
         Attempt::Unfinished
     );
 }
@@ -293,7 +292,8 @@ fn two_partial_copies_in_the_accelerator_are_no_staged_version() {
     let (rollout, list) =
         (serde_json::from_value(rollout).unwrap(), || serde_json::from_value(copy).unwrap());
     assert!(
-        !Standing::of([(&rollout, &state)].into_iter(), list, |_, _, it| it == Placement::Memory, |_| 0)[0]
-            .is_whole()
+        !Standing::of([(&rollout, &state)].into_iter(), list, |_, _, it| it == Placement::Memory, |_, _| 0)
+            [0]
+        .is_whole()
     );
 }

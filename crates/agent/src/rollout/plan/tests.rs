@@ -305,3 +305,10 @@ fn a_pin_gives_way_where_only_bookkeeping_may_not_fit_but_just_until_the_higher_
         assert_eq!(in_the_way(&wants, CAPS), [None, higher]);
     }
 }
+
+#[test]
+fn a_pin_gives_way_to_a_higher_one_that_fits_though_the_most_bookkeeping_would_not() {
+    let whole = |version, bytes| Want { is_whole: true, ..want(version, None, bytes) };
+    let wants = [(whole(0, 4), 2), (want(1, None, 4), 2), (whole(2, 3), 0)];
+    assert_eq!(in_the_way(&wants, CAPS), [None, None, Some(1)]);
+}

@@ -390,6 +390,22 @@ fn a_pin_does_not_give_way_to_a_model_that_would_not_fit_without_it() -> Result<
     Ok(())
 }
 
+#[test]
+fn a_coded_copy_counts_with_its_size_however_it_is_declared() -> Result<()> {
+    for lines in [&["only = ['experts']\n", ""][..], &["only = ['part-0000[012356].bin']\n"]] {
+        let tiers = Tiers { accel: 0, ram: 1_000_000, disk: 10_000_000 };
+        let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+        let coded = cluster.publish("a", Shape { data: Data::Bf16, ..Shape::of(9_400_000) })?;
+        let other = cluster.publish("b", Shape::of(3_000_000))?;
+        let on_disk = |model, only: &str| format!("{}tier = 'disk'\n{only}", unpinned(model));
+        let first = String::from_iter(lines.iter().map(|it| on_disk(&coded, it)));
+        assert_eq!(apply(&cluster, &first)?.0, 0);
+        declare(&cluster, &(first + &on_disk(&other, "")))?;
+        wait_until("both are staged", || cached(&cluster, 0, &other)["tiers"]["disk"] == other.bytes)?;
+    }
+    Ok(())
+}
+
 fn unpinned(model: &Model) -> String {
     format!("[[models]]\nmodel = '{}'\n", model.reference)
 }

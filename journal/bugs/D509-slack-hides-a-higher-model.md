@@ -1,0 +1,14 @@
+# D509. A lower declared pin kept out a higher model that fitted closely
+Status: fixed
+
+**Found by** a separate test of the fixes, by a model. 0.4.0 has it too.
+
+**How it showed.** RAM had 100 MB. The file had two models of 46 MB and 200 files, and then a pinned adapter of 10 MB. The second model waited for ever.
+
+**Cause.** The plan of pins allows each file 68 KiB for bookkeeping. With that the second seemed not to fit beside the first, so the adapter seemed to be in nobody's way.
+
+**Fix.** The sums are made with and without that allowance, and a pin gives way if either says so.
+
+**Test.** `a_pin_gives_way_to_a_higher_one_that_fits_though_the_most_bookkeeping_would_not`.
+
+**Cost.** If a higher model misses the cap only by its real bookkeeping, which is about a page a file, a lower pin that could not have stayed beside it gives way in vain.
