@@ -7,6 +7,8 @@ Status: fixed
 
 **Cause.** The hook counts a weak lease as a lease, and took the files of a folder that had gone for the whole commit.
 
-**Fix.** Once our folder has gone, the client answers, at our commit. At first it answered by the branch, and a separate test then got files of an older commit from the user's cache.
+**Fix.** Once our folder has gone, every file of the commit must come from the user's cache or the hub, or the call raises.
+
+A separate test broke two earlier fixes. With the call left to the client, it got files of the user's older commit. With the client held to our commit, it got a snapshot with no weights.
 
 **Test.** `test_a_copy_that_has_gone_keeps_its_commit`.

@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** When the command ended, each entry of our `snapshots` folder went to the user's snapshot of the commit, whatever its own name.
 
-**Fix.** It goes to the entry of its own name, where it would be without `run`. Later commands get links to it, which a separate test found missing.
+**Fix.** It goes to the entry of its own name, where it would be without `run`. Later commands under `run` [do not see it](E508-next-command-lacks-a-sibling.md).
 
 **Test.** `test_what_is_saved_beside_the_snapshot_is_no_part_of_it`.

@@ -138,10 +138,12 @@ def hf_hub_download(call: Call) -> Callable[[], Any]:
 
 def snapshot_download(call: Call) -> Callable[[], Any]:
     answer, copy = call.ask_about_repository(), call.copy
-    # A lease that `--release-when-ready` has given up keeps no folder.
-    if not copy.ours.exists():
-        return lambda: call.pass_on(copy)
     names = copy.names if answer is None else {it.rfilename for it in answer.siblings}
+    # A lease that `--release-when-ready` has given up keeps no folder.
+    is_gone = not copy.ours.exists()
+    if is_gone and names is None:
+        cause = f"Chainload's copy of {call.repo} has left memory, and the hub cannot be asked"
+        return functools.partial(throw, client("errors").LocalEntryNotFoundError(cause))
     patterns = call.among("allow_patterns", "ignore_patterns")
     wanted = list(client("utils").filter_repo_objects(sorted(names or files_in(copy.ours)), **patterns))
     is_offline = call.given.get("local_files_only") or client("constants").HF_HUB_OFFLINE
@@ -150,7 +152,7 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     lacking = [it for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
     # That is how transformers finds the folder. It takes an error for a model with no named chat templates.
-    if call.given.get("local_files_only") and "allow_patterns" not in patterns:
+    if call.given.get("local_files_only") and "allow_patterns" not in patterns and not is_gone:
         return lambda: folder
 
     def add_the_rest() -> str:

@@ -111,13 +111,6 @@ class Copy:
                     link.unlink(missing_ok=True)
                 elif target != wanted:
                     relink(link, wanted, self.notes)
-        # What earlier commands have saved to the snapshot's path with an ending.
-        for beside in theirs.parent.glob(f"{self.commit}?*"):
-            for file in [beside / it for it in files_in(beside)] if beside.is_dir() else [beside]:
-                link = self.links.parent / file.relative_to(theirs.parent)
-                with suppress(OSError):
-                    link.parent.mkdir(parents=True, exist_ok=True)
-                    link.symlink_to(file)
         return str(self.links)
 
 
