@@ -31,6 +31,7 @@ No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12
 `uneven` 3303 shows the first of those. Three loads share 6 kB/s, so each fetch takes half a minute, and storage fails half of the reads.
 In order 13, one error made a load give back its whole grant, and the next grant took 32 s to cross the queue. A head on a jammed link now keeps its grant through four errors that come at once, and the test of orders 0 to 31 is strict again.
 That cures one way to fail, and **the scenario fails as often as before.** In others a load first reads after 50 s, behind the other two's chunks. So any change to the order of messages may fail that test.
+With a card for every host, as real agents have ([N408](N408-quick-storage-makes-links-look-fallen.md)), orders 3 and 15 failed in place of 13. That was before this change, and was not played again.
 
 | change | orders of 96 that fail |
 | --- | --: |

@@ -152,3 +152,16 @@ fn a_load_that_begins_while_the_only_holder_restarts_waits_for_it() {
         reports.iter().for_each(|it| assert_eq!(it.failed_loads, 0, "it did not wait: {it}"))
     });
 }
+
+#[test]
+fn denied_loads_wait_20_seconds_for_their_only_lender() {
+    let denied = || Who::Hosts(vec![0, 1, 2, 4, 5]);
+    let scenario = racks(&[6]).at(0.0, for_seconds(300.0, denied(), Fault::Denied));
+    let scenario = scenario.at(1.0, Step::Load(denied(), 0));
+    let assert_none_fails = |reports: &[Report]| {
+        reports.iter().for_each(|it| assert_eq!(it.failed_loads, 0, "they did not wait: {it}"))
+    };
+    assert_none_fails(&play(scenario.clone()));
+    let reports = play(scenario.at(3.0, for_seconds(20.0, Who::Host(3), Fault::Freeze)));
+    chainload_abilities::known_bug("N504", "did not wait", || assert_none_fails(&reports));
+}
