@@ -152,22 +152,28 @@ async fn play(
     }
     world.check().await;
 
-    // A move that was announced, and never made, keeps its version until the tag is next set.
+    let left = async || {
+        world.obey_all([Command::Gc; 2]).await;
+        let Catalog { versions, damage } = open(root).versions(None).await.unwrap();
+        assert!(damage.is_empty(), "{damage:?}");
+        let is_used = |digest| world.used.borrow().iter().any(|it| it.digest == digest);
+        let unneeded = versions.into_iter().filter(|it| it.tags.is_empty() && !is_used(it.model.digest));
+        Vec::from_iter(unneeded.map(|it| it.model))
+    };
+    let mut unneeded = left().await;
+    // A move that was announced, and never made, keeps just its version, until the tag is next set.
     if let Command::Tag(step) = victim
-        && let Ok(mut files) = fs::read_dir(root.join(".chainload/tags"))
-        && files.any(|it| {
-            it.unwrap().file_name().to_string_lossy().starts_with(&format!("m@t{step}@moves@1.to-"))
-        })
-        && open(root).resolve(&format!("m:t{step}").parse().unwrap()).await.is_err()
-        && let Ok(tag) = open(root).tag(&world.models[step as usize], &format!("t{step}")).await
+        && unneeded == [world.models[step as usize].clone()]
     {
+        let start = format!("m@t{step}@moves@");
+        let mut files = fs::read_dir(root.join(".chainload/tags")).unwrap();
+        let is_announcement = |name: &str| name.starts_with(&start) && name.contains(".to-");
+        assert!(files.any(|it| is_announcement(&it.unwrap().file_name().to_string_lossy())));
+        let tag = open(root).tag(&unneeded[0], &format!("t{step}")).await.unwrap();
         open(root).untag(&tag).await.unwrap();
+        unneeded = left().await;
     }
-    world.obey_all([Command::Gc; 2]).await;
-    let Catalog { versions, damage } = open(root).versions(None).await.unwrap();
-    let is_used = |digest| world.used.borrow().iter().any(|it| it.digest == digest);
-    let left = Vec::from_iter(versions.iter().filter(|it| it.tags.is_empty() && !is_used(it.model.digest)));
-    assert!(left.is_empty() && damage.is_empty(), "not freed: {left:?} {damage:?}");
+    assert!(unneeded.is_empty(), "not freed: {unneeded:?}");
     gateway.methods().len() > at
 }
 
@@ -254,6 +260,8 @@ fn a_tag_that_is_paused_or_killed_while_gc_runs_names_nothing_that_is_freed() {
     for mishap in [Mishap::Pause, Mishap::Kill] {
         at_each_request(&[], Command::Tag(0), mishap, &[Command::Gc; 2]);
     }
+    let renamed = [false, true].map(|is_copy| Command::Publish { step: 0, is_copy, is_renamed: true });
+    at_each_request(&[Command::Gc], Command::Tag(0), Mishap::Kill, &renamed);
 }
 
 #[test]
