@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** The hook counts a weak lease as a lease, and took the files of a folder that had gone for the whole commit.
 
-**Fix.** Once our folder has gone, every file of the commit must come from the user's cache or the hub, or the call raises.
+**Fix.** Once our folder has gone, every file of the commit must come from the user's cache or the hub, or the call raises. One with `local_files_only` and no `allow_patterns` gets what the user's cache has of it, if anything, for [E400's reason](E400-snapshot-lacks-files-while-the-hub-fails.md).
 
 A separate test broke two earlier fixes. With the call left to the client, it got files of the user's older commit. With the client held to our commit, it got a snapshot with no weights.
 

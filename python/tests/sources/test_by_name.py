@@ -261,6 +261,21 @@ def test_a_backup_of_the_users_file_keeps_its_bytes(hub: Hub, machine: Machine, 
     assert (machine.home / "backup").read_text() == "own"
 
 
+@pytest.mark.parametrize("backup", ["cp -r", "mv"])
+def test_a_backup_keeps_its_bytes_when_its_original_is_saved_in_place(
+    hub: Hub, machine: Machine, backup: str
+) -> None:
+    hub.push("org/llama", checkpoint())
+    in_the_snapshot(machine, "mkdir tuned && printf first >tuned/weights")
+    machine.python(f"""import os
+os.chdir(snapshot_download("org/llama"))
+assert not os.system("{backup} tuned ~/backup")
+snapshot_download("org/llama")
+assert not os.system("mkdir -p tuned && printf second >tuned/weights")""")
+    with known_bug("E509", "it is lost"):
+        assert (machine.home / "backup/weights").read_text() == "first", "it is lost"
+
+
 def test_a_file_that_a_command_deletes_stays_deleted(hub: Hub, machine: Machine) -> None:
     hub.push("org/llama", checkpoint())
     for script in "printf saved >converted", "rm converted":
@@ -441,13 +456,17 @@ def test_a_copy_that_has_gone_keeps_its_commit(hub: Hub, machine: Machine, has_i
         by_name(f"hf_hub_download('org/llama', 'original/100% é.pth', revision='{commit}')"), check=True
     )
     # As when a lease has been given up, and its agent has left.
-    code = f"""import json, os
+    code = f"""import json, os, sys
 for name in (it for it in list(os.environ) if it.startswith("_CHAINLOAD_HUB_")):
     changes = {{"directory": "/dev/null/gone"}} | (dict() if {has_its_names} else {{"names": None}})
     os.environ[name] = json.dumps(json.loads(os.environ[name]) | changes)
 assert try_to_load_from_cache("org/llama", "config.json") is None, "it is of the user's older commit"
-snapshot_download("org/llama", local_files_only=True)"""
-    assert "Error: Chainload's copy of org/llama" in machine.start(URL, "--", *by_name(code)).communicate()[1]
+if {has_its_names}:
+    assert os.listdir(snapshot_download("org/llama", local_files_only=True)) == ["original"]
+print("found", file=sys.stderr)
+snapshot_download("org/llama", local_files_only=True, allow_patterns="*")"""
+    errors = machine.start(URL, "--", *by_name(code)).communicate()[1]
+    assert "Error: Chainload's copy of org/llama" in errors.partition("found\nTraceback")[2]
 
 
 def test_the_name_may_be_in_other_letters(hub: Hub, machine: Machine) -> None:

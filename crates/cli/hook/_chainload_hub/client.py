@@ -140,8 +140,7 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     answer, copy = call.ask_about_repository(), call.copy
     names = copy.names if answer is None else {it.rfilename for it in answer.siblings}
     # A lease that `--release-when-ready` has given up keeps no folder.
-    is_gone = not copy.ours.exists()
-    if is_gone and names is None:
+    if names is None and not copy.ours.exists():
         cause = f"Chainload's copy of {call.repo} has left memory, and the hub cannot be asked"
         return functools.partial(throw, client("errors").LocalEntryNotFoundError(cause))
     patterns = call.among("allow_patterns", "ignore_patterns")
@@ -152,7 +151,7 @@ def snapshot_download(call: Call) -> Callable[[], Any]:
     lacking = [it for it in wanted if not (copy.ours / it).exists()]
     folder = copy.folder()
     # That is how transformers finds the folder. It takes an error for a model with no named chat templates.
-    if call.given.get("local_files_only") and "allow_patterns" not in patterns and not is_gone:
+    if call.given.get("local_files_only") and "allow_patterns" not in patterns and os.listdir(folder):
         return lambda: folder
 
     def add_the_rest() -> str:
