@@ -7,8 +7,10 @@ Status: fixed
 
 **Cause.** The plan of pins allows each file 68 KiB for bookkeeping. With that the second seemed not to fit beside the first, so the adapter seemed to be in nobody's way.
 
-**Fix.** The sums are made with and without that allowance, and a pin gives way if either says so.
+**Fix.** The sums are made with that allowance, and again with what admission really reserves. A pin gives way if either says so.
 
-**Test.** `a_pin_gives_way_to_a_higher_one_that_fits_though_the_most_bookkeeping_would_not`.
+The first fix made the second sums with bare bytes. A separate test showed that a pin then gave way, for good, to a model whose bytes fitted but not its pages.
 
-**Cost.** If a higher model misses the cap only by its real bookkeeping, which is about a page a file, a lower pin that could not have stayed beside it gives way in vain.
+**Test.** `a_pin_gives_way_to_a_higher_one_that_fits_though_the_most_bookkeeping_would_not` and `a_pin_does_not_give_way_to_a_model_whose_bytes_fit_but_not_its_pages`.
+
+**Cost.** While a pin is declared, each plan adds up the sizes of the declared models' files.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{Manifest, Part};
 
 use crate::{
-    Placement,
+    Placement, Tier,
     ledger::{layout::Sizes, packing::pack},
     space::Space,
 };
@@ -20,6 +20,11 @@ pub struct Capacity {
 }
 
 impl Capacity {
+    /// What admission reserves for the part beyond its bytes, if it all goes to this tier.
+    pub fn overhead_bytes(&self, manifest: &Arc<Manifest>, part: &Arc<Part>, tier: Tier) -> u64 {
+        Sizes::of(manifest, part, Space(self.granules)).whole(tier)[tier].saturating_sub(part.bytes())
+    }
+
     pub fn could_hold(&self, manifest: &Arc<Manifest>, part: &Arc<Part>, placement: Placement) -> bool {
         pack(
             &[&Sizes::of(manifest, part, Space(self.granules))],

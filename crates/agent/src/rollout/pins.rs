@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{ManageError, Manager};
+use chainload_cache::{Capacity, ManageError, Manager};
 use chainload_client::{RefusalKind, Tier, status::Rollout};
 use chainload_model::Digest;
 use tokio::time::sleep;
@@ -74,7 +74,7 @@ impl Rollouts {
                     *cap = cap.saturating_sub(bytes.saturating_sub(saved));
                 }
             }
-            let granules = self.cache.manage().capacity().granules;
+            let capacity @ Capacity { granules, .. } = self.cache.manage().capacity();
             // One that is to be pinned would be staged again, and so would one that the disk had no room for.
             let comes_again = |it: &Standing| {
                 it.rollout.pin && it.is_displaced()
@@ -89,7 +89,7 @@ impl Rollouts {
                 };
                 for want in own {
                     owners.push(place);
-                    wants.push((want, it.slack(granules)));
+                    wants.push((want, [it.slack(granules), it.overhead(&capacity, want.tier)]));
                 }
             }
             let mut keeps_out = vec![None; declared.len()];

@@ -98,11 +98,12 @@ pub fn plan(newest_first: &[Want], caps: Caps) -> Vec<Step> {
 
 /// For each declaration, in the file's order: a higher one that has yet to arrive, and may need its room.
 ///
-/// Each comes with the most that its bookkeeping may take. Too much costs a pin only until the higher has arrived.
-/// But it could also hide a higher one that fits, so the sums are made without it too.
-pub fn in_the_way(declared: &[(Want, u64)], caps: Caps) -> Vec<Option<usize>> {
-    let bare = in_the_way_with(&Vec::from_iter(declared.iter().map(|it| (it.0, 0))), caps);
-    in_the_way_with(declared, caps).into_iter().zip(bare).map(|(most, least)| most.or(least)).collect()
+/// Each comes with the most that its bookkeeping may take, and with what that usually takes. Too much costs a pin only
+/// until the higher has arrived. But it could also hide a higher one that fits, so the sums are made with both.
+pub fn in_the_way(declared: &[(Want, [u64; 2])], caps: Caps) -> Vec<Option<usize>> {
+    let [most, usual] =
+        [0, 1].map(|at| in_the_way_with(&Vec::from_iter(declared.iter().map(|it| (it.0, it.1[at]))), caps));
+    most.into_iter().zip(usual).map(|(most, usual)| most.or(usual)).collect()
 }
 
 fn in_the_way_with(declared: &[(Want, u64)], caps: Caps) -> Vec<Option<usize>> {

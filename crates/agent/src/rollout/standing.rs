@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{Placement, TierUsage, VersionStatus};
+use chainload_cache::{Capacity, Placement, TierUsage, VersionStatus};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
@@ -173,6 +173,12 @@ impl<'a> Standing<'a> {
     pub fn slack(&self, granules: [u64; 3]) -> u64 {
         let per_file = granules.into_iter().max().unwrap_or(0) + SLACK_PER_FILE;
         self.state.part.as_ref().map_or(0, |(manifest, _)| (manifest.files().len() as u64 + 1) * per_file)
+    }
+
+    /// What it does take beyond them, if it lies in one tier.
+    pub fn overhead(&self, capacity: &Capacity, tier: Option<Tier>) -> u64 {
+        let tier = tier.unwrap_or(Tier::Ram);
+        self.state.part.as_ref().map_or(0, |(manifest, part)| capacity.overhead_bytes(manifest, part, tier))
     }
 
     /// What its pin holds beside that: a pin keeps the version in every tier where it is.

@@ -283,7 +283,7 @@ proptest! {
     ) {
         let copy = |place: usize| (digest(declared[place].0), false);
         let is_whole = |version| declared.contains(&(version, true));
-        let wants = declared.iter().map(|&(it, _)| (Want { is_whole: is_whole(it), ..want(it, None, SIZES[it]) }, 0));
+        let wants = declared.iter().map(|&(it, _)| (Want { is_whole: is_whole(it), ..want(it, None, SIZES[it]) }, [0; 2]));
         let wants = Vec::from_iter(wants);
         let mut winners = Vec::new();
         for (place, higher) in in_the_way(&wants, CAPS).into_iter().enumerate() {
@@ -300,8 +300,10 @@ proptest! {
 #[test]
 fn a_pin_gives_way_where_only_bookkeeping_may_not_fit_but_just_until_the_higher_has_arrived() {
     for (is_whole, higher) in [(false, Some(0)), (true, None)] {
-        let wants =
-            [(Want { is_whole, ..want(0, None, 5) }, 1), (Want { is_whole: true, ..want(1, None, 5) }, 1)];
+        let wants = [
+            (Want { is_whole, ..want(0, None, 5) }, [1, 0]),
+            (Want { is_whole: true, ..want(1, None, 5) }, [1, 0]),
+        ];
         assert_eq!(in_the_way(&wants, CAPS), [None, higher]);
     }
 }
@@ -309,6 +311,6 @@ fn a_pin_gives_way_where_only_bookkeeping_may_not_fit_but_just_until_the_higher_
 #[test]
 fn a_pin_gives_way_to_a_higher_one_that_fits_though_the_most_bookkeeping_would_not() {
     let whole = |version, bytes| Want { is_whole: true, ..want(version, None, bytes) };
-    let wants = [(whole(0, 4), 2), (want(1, None, 4), 2), (whole(2, 3), 0)];
+    let wants = [(whole(0, 4), [2, 1]), (want(1, None, 4), [2, 1]), (whole(2, 3), [0, 0])];
     assert_eq!(in_the_way(&wants, CAPS), [None, None, Some(1)]);
 }

@@ -406,6 +406,20 @@ fn a_coded_copy_counts_with_its_size_however_it_is_declared() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_pin_does_not_give_way_to_a_model_whose_bytes_fit_but_not_its_pages() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 4_000_000, disk: 0 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let high = cluster.publish("a", Shape::of(2_000_000))?;
+    let close = cluster.publish("b", Shape { files: 100, ..Shape::of(1_990_000) })?;
+    let low = cluster.publish("c", Shape::of(100_000))?;
+    assert_eq!(apply(&cluster, &unpinned(&high))?.0, 0);
+    declare(&cluster, &(unpinned(&high) + &unpinned(&close)))?;
+    wait_until("the second waits", || cluster.nodes[0].log().contains("load queued model=b@"))?;
+    declare(&cluster, &(unpinned(&high) + &unpinned(&close) + &pinned(&[&low])))?;
+    wait_until("the third is pinned", || cached(&cluster, 0, &low)["pinned"] == true)
+}
+
 fn unpinned(model: &Model) -> String {
     format!("[[models]]\nmodel = '{}'\n", model.reference)
 }
