@@ -520,6 +520,25 @@ fn an_eviction_that_is_put_back_takes_no_later_load_from_a_blank_node() {
 }
 
 #[test]
+fn a_pin_that_was_copied_on_a_visit_to_another_registry_stays_ended_after_the_move_and_a_rebuild() {
+    let (mut old, mut new) = <(Record, Record)>::default();
+    let mut node = Machine::with([0], &mut old);
+    node.act(Some(Verb::Pin), 0);
+    node.catch_up(&mut old, None);
+    node.join(1, &mut new);
+    let number = node.obeyed.number_for_copy(model(0).digest);
+    new.edit(|it| keep_local(it, "me", Verb::Pin, &model(0), number));
+    node.join(FLEET, &mut old);
+    node.act(Some(Verb::Unpin), 0);
+    node.catch_up(&mut old, None);
+    node.join(1, &mut new);
+    assert!(node.pinned.is_empty());
+    let mut rebuilt = Machine::new("me");
+    rebuilt.catch_up(&mut new, None);
+    chainload_abilities::known_bug("F508", "it is back", || assert!(rebuilt.pinned.is_empty(), "it is back"));
+}
+
+#[test]
 fn a_pin_is_spent_once_an_unpin_has_reached_its_nodes_however_it_names_them() {
     let nodes = |names: &[&str]| Targets { nodes: names.iter().map(|&it| it.into()).collect(), ..targets(0) };
     for (unpinned, stands) in [(&["b", "a"][..], false), (&["c", "b", "a"], false), (&["a"], true)] {
