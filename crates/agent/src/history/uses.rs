@@ -151,7 +151,7 @@ impl Uses {
 
     /// For how long this node's own record has had every use. Takes what [`Self::among`] does.
     pub fn kept_seconds(&self, versions: &[(Digest, f64)]) -> f64 {
-        // Each looks back at least one grace, and further only if it was retired before that.
+        // `gc` makes the least of them its grace.
         let look_back = versions.iter().map(|it| it.1).fold(f64::INFINITY, f64::min);
         (unix_seconds() - self.last().whole_since(look_back)).max(0.0)
     }

@@ -339,6 +339,17 @@ fn a_lone_agent_on_empty_or_old_state_frees_nothing_for_one_grace() -> Result<()
 }
 
 #[test]
+fn a_brief_gap_counts_for_a_short_grace_however_long_ago_the_version_was_retired() -> Result<()> {
+    script(
+        r#"echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $B -- true; down
+           sed -i -E 's/("since[a-z_]*":)[0-9.]+/\11/g' *state/*uses*.json
+           sed -i -E "s/(\"written\":)[0-9.]+/\1$(date -d '20 seconds ago' +%s)/" *state/*uses*.json
+           up; cl gc m --keep=0 --dry-run | grep 'would be freed'
+           cl gc m --keep=0 --grace=15m 2>&1 | grep 'nothing is freed yet'; cl resolve $V"#,
+    )
+}
+
+#[test]
 fn a_use_that_the_registry_has_missed_is_copied_after_a_restart() -> Result<()> {
     script(
         "up; cl run $V -- true; cl evict $V; down; retire; export CHAINLOAD_REGISTRY_DIR=registry

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context;
 use chainload_client::{
     Client, Error,
-    history::unix_seconds,
+    history::{UNKNOWN_VERSION, unix_seconds},
     protocol::MAX_USES,
     status::{FleetStatus, NodeStatus, Targets},
 };
@@ -75,11 +75,13 @@ impl Uses {
     ) -> Result<Self, Error> {
         let mut uses = Self::default();
         let doubted = Vec::from_iter(plan.iter().filter(|it| !it.fate.is_kept()).map(|it| &it.version));
-        for versions in doubted.chunks(MAX_USES) {
+        for versions in doubted.chunks(MAX_USES - 1) {
             // A record has only the second in which it was retired.
             let since = |retired: u64| unix_seconds() - retired as f64 - 1.0;
             let seconds = |retired: Option<u64>| retired.map_or(0.0, since).max(grace.as_secs_f64());
             let asked = versions.iter().map(|it| (it.model.digest, seconds(it.record.retired_unix_seconds)));
+            // The agent takes the least of these times for the grace, by which it judges gaps.
+            let asked = asked.chain([(UNKNOWN_VERSION, grace.as_secs_f64())]);
             let fleet = client.uses(&Vec::from_iter(asked), except)?;
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.is_alone |= fleet.uses_kept_seconds.is_none() && fleet.registry_error.is_none();
