@@ -70,7 +70,7 @@ start's on that version. A generation of 300 tokens that was under way ended bef
 A first use copies the model, so a whole fleet asks the hub where a large file is only twice: once to read it, and once to learn whether it needs a login. A version that is read at the hub costs one lookup
 for each file and each agent that reads some of it. Only the planner could lower that, by giving a reader whole files.
 
-## What a tester found
+## What a separate test found
 
 Each was shown with the real client, and passed without `run`.
 

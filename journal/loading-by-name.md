@@ -1,6 +1,6 @@
 # Loading by name, without touching the user's cache
 
-**The problem.** 0.4.0 gave the command a temporary view of the Hugging Face cache, and merged it back at the end. A tester found eight faults in that before the release, and
+**The problem.** 0.4.0 gave the command a temporary view of the Hugging Face cache, and merged it back at the end. A separate test found eight faults in that before the release, and
 twelve more came after it ([E150](bugs/E150-ranks-corrupt-the-users-cache.md) to [E154](bugs/E154-downloads-stay-hidden-in-a-view.md)). Each fix had added a rule to the merge. The client's locks, paths and pruning all assume one cache.
 
 | option | verdict |
@@ -27,7 +27,7 @@ goes to the client unchanged. A client before 0.26 or from 3.0 on is left alone.
 - **Where the hook lies.** In the home before `/tmp`: an inherited `PYTHONPATH` may reach a machine where anybody could make that folder.
 - **Views that 0.4.0 left** are not read, merged or deleted. That merge is what lost files.
 
-**The first version** had one lasting folder for each model, inside `~/.cache/chainload`, and did nothing at the end. A tester broke that in several ways ([E167](bugs/E167-lasting-folder-of-links.md)).
+**The first version** had one lasting folder for each model, inside `~/.cache/chainload`, and did nothing at the end. A separate test broke that in several ways ([E167](bugs/E167-lasting-folder-of-links.md)).
 A read-only folder would need no end either, but root ignores its mode, and a container's home is thrown away.
 
 **Wrong guess:** that removing our folder from `sys.path` would be tidier. Launchers build their workers' `PYTHONPATH` from it.

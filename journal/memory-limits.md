@@ -47,7 +47,7 @@ The last step's cost was not timed, so larger agents do without it.
 
 **Tests.** `local::memory` has one for each of the three rules. The last two steps have none.
 
-**Hung reads.** A tester found that one version whose reads hung took the whole budget. Under a limit of 1 GB, another's prefetch of 134 MB then took 52 s, where it had taken 0.4.
+**Hung reads.** A separate test found that one version whose reads hung took the whole budget. Under a limit of 1 GB, another's prefetch of 134 MB then took 52 s, where it had taken 0.4.
 So a version's reads now take no more than they leave free. A fixed half would have failed at the second hung version, and a buffer for each version would have no bound.
 That prefetch now takes 1.4 s, and 0.4 s beside three hung versions. Four nodes staged 512 MiB in 4.4, 4.5 and 2.9 s, against 3.9, 5.5 and 3.3 before, at a load of 80 on 32 cores, which hides any small cost.
 A budget of one chunk, as under a limit of about 100 MB, can still be held up.

@@ -12,8 +12,6 @@ They were run to see whether a later fix had brought one back. **None showed a f
 | An open bug | 8 | K4 twice, B27, C9a, C112, D403, E161 and V100. |
 | No verdict | 2 | One needs PyTorch, which that machine lacked. The other is below. |
 
-SECOND
-
 **Not shown.**
 
 - The cold start of 1,000 agents beside a Kubernetes API failed its own control: at a load average of 750 it read 375 copies. [A quiet machine](late-registries.md#on-a-quiet-machine) had read one, on an earlier build.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A tester undid confirmed local acts with older fleet orders in four ways, and moved one fleet's orders into another. None had been released.
+A separate test undid confirmed local acts with older fleet orders in four ways, and moved one fleet's orders into another. None had been released.
 
 | trigger | cause |
 | --- | --- |

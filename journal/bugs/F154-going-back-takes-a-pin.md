@@ -7,6 +7,6 @@ Status: fixed
 
 **Fix.** The file that 0.4.0 writes first, `granule`, is now a folder too. Our own has another name.
 
-**Test.** `no_older_agent_can_write_the_file_that_it_begins_with`, and the tester's script with 0.4.0's binary.
+**Test.** `no_older_agent_can_write_the_file_that_it_begins_with`, and its finder's script with 0.4.0's binary.
 
 **Cost.** One more block of each tier. After a reboot, a node with no disk tier has no fence, and 0.4.0 then reports its pins as damaged.
