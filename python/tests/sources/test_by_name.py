@@ -171,6 +171,17 @@ path.write_text("converted")""")
         assert found == "True", "the next command lacks it"
 
 
+def test_two_saves_beside_the_snapshot_are_not_mixed(hub: Hub, machine: Machine) -> None:
+    commit = hub.push("org/llama", checkpoint())
+    for names in "a", "ab":
+        machine.python(f"""from pathlib import Path
+(path := Path(snapshot_download("org/llama") + "-tuned")).mkdir()
+[(path / it).write_text("{names}") for it in "{names}"]""")
+    assert read_folder(machine.cache / f"models--org--llama/snapshots/{commit}-tuned") == {"a": b"a"}
+    (second,) = machine.home.glob(".cache/chainload-by-name/*/*/*/snapshots/*-tuned/b")
+    assert read_folder(second.parent) == {"a": b"ab", "b": b"ab"}
+
+
 def test_what_is_saved_or_fetched_is_found_by_name_in_one_folder(hub: Hub, machine: Machine) -> None:
     commit = hub.push("org/llama", checkpoint())
     code = f"""import os
@@ -461,12 +472,23 @@ for name in (it for it in list(os.environ) if it.startswith("_CHAINLOAD_HUB_")):
     changes = {{"directory": "/dev/null/gone"}} | (dict() if {has_its_names} else {{"names": None}})
     os.environ[name] = json.dumps(json.loads(os.environ[name]) | changes)
 assert try_to_load_from_cache("org/llama", "config.json") is None, "it is of the user's older commit"
-if {has_its_names}:
-    assert os.listdir(snapshot_download("org/llama", local_files_only=True)) == ["original"]
+assert os.listdir(snapshot_download("org/llama", local_files_only=True)) == ["original"]
 print("found", file=sys.stderr)
 snapshot_download("org/llama", local_files_only=True, allow_patterns="*")"""
     errors = machine.start(URL, "--", *by_name(code)).communicate()[1]
     assert "Error: Chainload's copy of org/llama" in errors.partition("found\nTraceback")[2]
+
+
+def test_a_copy_that_has_gone_leaves_no_empty_tree_to_be_taken_for_it(hub: Hub, machine: Machine) -> None:
+    hub.push("org/llama", checkpoint())
+    code = """import json, os, sys
+for name in (it for it in list(os.environ) if it.startswith("_CHAINLOAD_HUB_")):
+    os.environ[name] = json.dumps(json.loads(os.environ[name]) | {"directory": "/dev/null/gone"})
+os.mkdir(snapshot_download("org/llama", allow_patterns="none") + "/pooling")
+print("made", file=sys.stderr)
+snapshot_download("org/llama", local_files_only=True)"""
+    errors = machine.start(URL, "--", *by_name(code)).communicate()[1]
+    assert "Error: Chainload's copy of org/llama" in errors.partition("made\nTraceback")[2]
 
 
 def test_the_name_may_be_in_other_letters(hub: Hub, machine: Machine) -> None:

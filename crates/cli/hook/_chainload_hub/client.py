@@ -139,20 +139,19 @@ def hf_hub_download(call: Call) -> Callable[[], Any]:
 def snapshot_download(call: Call) -> Callable[[], Any]:
     answer, copy = call.ask_about_repository(), call.copy
     names = copy.names if answer is None else {it.rfilename for it in answer.siblings}
+    patterns, folder = call.among("allow_patterns", "ignore_patterns"), copy.folder()
+    # That is how transformers finds the folder. It takes an error for a model with no named chat templates.
+    if call.given.get("local_files_only") and "allow_patterns" not in patterns and files_in(copy.links):
+        return lambda: folder
     # A lease that `--release-when-ready` has given up keeps no folder.
     if names is None and not copy.ours.exists():
         cause = f"Chainload's copy of {call.repo} has left memory, and the hub cannot be asked"
         return functools.partial(throw, client("errors").LocalEntryNotFoundError(cause))
-    patterns = call.among("allow_patterns", "ignore_patterns")
     wanted = list(client("utils").filter_repo_objects(sorted(names or files_in(copy.ours)), **patterns))
     is_offline = call.given.get("local_files_only") or client("constants").HF_HUB_OFFLINE
     # Only the hub could say that the commit has no such files either.
     is_in_doubt = names is None and not wanted and not is_offline
     lacking = [it for it in wanted if not (copy.ours / it).exists()]
-    folder = copy.folder()
-    # That is how transformers finds the folder. It takes an error for a model with no named chat templates.
-    if call.given.get("local_files_only") and "allow_patterns" not in patterns and os.listdir(folder):
-        return lambda: folder
 
     def add_the_rest() -> str:
         if not is_offline:

@@ -40,8 +40,15 @@ impl Links {
                 if let (Ok(ours), Ok(theirs)) = (ours.read_link(), theirs.read_link()) {
                     // A program may also save beside the snapshot, as to its path with an ending.
                     let name = snapshot.file_name().expect("it is an entry");
-                    let ours = if theirs.ends_with(name) { ours } else { ours.with_file_name(name) };
-                    settle(&snapshot, &ours, &theirs.with_file_name(name), is_over);
+                    let place = theirs.with_file_name(name);
+                    if place == theirs {
+                        settle(&snapshot, &ours, &place, is_over);
+                    } else if clashes(&snapshot, &place) {
+                        // Its other files would make one model of two saves.
+                        warn(&snapshot, &place, &io::ErrorKind::AlreadyExists.into());
+                    } else {
+                        settle(&snapshot, &ours.with_file_name(name), &place, is_over);
+                    }
                 }
             }
             if is_over {
@@ -69,11 +76,24 @@ fn settle(path: &Path, ours: &Path, theirs: &Path, is_over: bool) {
         }
         _ = is_over.then(|| fs::remove_dir(path));
     } else if let Err(error) = share(path, theirs, is_over) {
-        let (path, theirs) = (path.display(), theirs.display());
-        output::note(format_args!(
-            "warning: the command has saved {path}, which is not at {theirs} too: {error}"
-        ));
+        warn(path, theirs, &error);
     }
+}
+
+fn warn(path: &Path, theirs: &Path, error: &io::Error) {
+    let (path, theirs) = (path.display(), theirs.display());
+    output::note(format_args!(
+        "warning: the command has saved {path}, which is not at {theirs} too: {error}"
+    ));
+}
+
+/// Whether the place of any saved file is taken.
+fn clashes(saved: &Path, place: &Path) -> bool {
+    if !saved.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        return place.symlink_metadata().is_ok();
+    }
+    let mut entries = entries(saved).into_iter().flatten();
+    entries.any(|it| clashes(&it, &place.join(it.file_name().expect("it is an entry"))))
 }
 
 fn share(saved: &Path, place: &Path, is_whole: bool) -> io::Result<()> {

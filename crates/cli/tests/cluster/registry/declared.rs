@@ -420,6 +420,25 @@ fn a_pin_does_not_give_way_to_a_model_whose_bytes_fit_but_not_its_pages() -> Res
     wait_until("the third is pinned", || cached(&cluster, 0, &low)["pinned"] == true)
 }
 
+#[test]
+fn nor_to_one_that_does_not_fit_beside_the_pages_of_an_operators_pin() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 4_000_000, disk: 0 };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let own = cluster.publish("a", Shape { files: 100, ..Shape::of(1_900_000) })?;
+    let (close, low) =
+        (cluster.publish("b", Shape::of(2_000_000))?, cluster.publish("c", Shape::of(300_000))?);
+    cluster.load(0, &own)?.served()?;
+    assert_eq!(outcome(&cluster, 0, &["pin", &own.reference])?.0, 0);
+    assert_eq!(apply(&cluster, &pinned(&[&low]))?.0, 0);
+    declare(&cluster, &(unpinned(&close) + &pinned(&[&low])))?;
+    wait_until("the pin gives way", || cached(&cluster, 0, &low)["pinned"] != true)?;
+    let is_staged = || cached(&cluster, 0, &close)["ready"] == true;
+    let fits =
+        outcome(&cluster, 0, &["run", &close.reference, "--no-wait", "--", "true"])?.0 == 0 || is_staged();
+    chainload_abilities::known_bug("D510", "in vain", || assert!(fits, "in vain"));
+    Ok(())
+}
+
 fn unpinned(model: &Model) -> String {
     format!("[[models]]\nmodel = '{}'\n", model.reference)
 }
