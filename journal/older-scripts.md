@@ -15,7 +15,7 @@ They were run to see whether a later fix had brought one back. **None showed a f
 224 of them ran again on 849f003d, after most of the last fixes: those for stores, the hub, the fleet's record and one node. They gave the same verdicts, but for one.
 
 That one pauses a node just after its load, and then evicts the version from the fleet. The node kept its copy, and `status` said that neither act had seen the other.
-It did so in 8 runs of 12, and in 1 of 9 on 2815433b. With 2 s between the load and the pause it obeyed in all 8. So it had probably not yet read the record after its load. Why that is now commoner was not traced.
+It did so in 8 runs of 12, and in 1 of 9 on 2815433b. With 2 s between the load and the pause it obeyed in all 8. That was [F509](bugs/F509-first-load-is-settled-late.md), which is fixed.
 
 **Not shown.**
 

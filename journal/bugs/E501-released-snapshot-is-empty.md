@@ -11,4 +11,6 @@ Status: fixed
 
 A separate test broke two earlier fixes. With the call left to the client, it got files of the user's older commit. With the client held to our commit, it got a snapshot with no weights.
 
-**Test.** `test_a_copy_that_has_gone_keeps_its_commit`.
+A third test found two holes: empty subfolders counted as files, and a copy of 0.4.0's raised before the user's cache was looked at.
+
+**Tests.** `test_a_copy_that_has_gone_keeps_its_commit`, and `test_a_copy_that_has_gone_leaves_no_empty_tree_to_be_taken_for_it`.

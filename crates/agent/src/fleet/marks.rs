@@ -103,7 +103,7 @@ impl Marks {
             loop {
                 match self.registry.is_connected() && timeout(4 * TIMEOUT, self.settle()).await == Ok(true) {
                     true => self.tickets.notified().await,
-                    false => sleep(BETWEEN_TRIES / 4).await,
+                    false => _ = timeout(BETWEEN_TRIES / 4, self.tickets.notified()).await,
                 }
             }
         };
