@@ -7,4 +7,7 @@ Status: fixed
 
 **Fix.** If it has any of those names, it gets none of the files. They stay where they were saved, and `run` says where.
 
+**Left.** A separate test found that a retry's whole save then stays out, behind a failed job's part. That is now under [E210](E210-second-save-is-not-seen.md), and is better than a mix.
+Nothing is locked between the look and the links, so two commands that end together still mixed their files in 2 rounds of 24.
+
 **Test.** `test_two_saves_beside_the_snapshot_are_not_mixed`.

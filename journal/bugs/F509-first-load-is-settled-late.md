@@ -10,3 +10,4 @@ Status: fixed
 **Fix.** A load wakes that wait. The script failed 6 runs of 6, and now passes 12 of 12.
 
 **No test in the suite shows it.** A load that ends before the registry has answered still counts as out of touch, so such a test would fail now and then.
+A separate test met that in 3 rounds of 4, where `run` was already waiting as the agent started.
