@@ -180,7 +180,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [formats-of-0-4-0](formats-of-0-4-0.md): What a real 0.4.0 stored is opened in CI.
 - [testing-0.5.0](testing-0.5.0.md): What separate tests found in the last fixes, and which mechanisms bred it.
 - [older-scripts](older-scripts.md): The scripts that first showed each bug, run again for 0.5.0.
-- [cost-of-0.5.0](cost-of-0.5.0.md): The restart of 400 servers, in turn with 0.4.0.
+- [cost-of-0.5.0](cost-of-0.5.0.md): The restart of 400 servers, and smaller loads, in turn with 0.4.0.
 - [testing-the-fixes-at-the-limits](testing-the-fixes-at-the-limits.md): What separate tests found in those changes, and in their mends.
 - [slots](slots.md): Keeping both limits on storage true.
 - [a-refusal-ends-one-part](a-refusal-ends-one-part.md): Why refusals are kept by part, and not by file.
