@@ -31,3 +31,19 @@ Three mechanisms bred nearly all of them, and are the ones to replace:
 Later edits to `test_last_copies.py` and to `test_a_copy_that_has_gone_keeps_its_commit` were not read. F509 has no test, and some new unit tests were not seen to fail first, though their finders' scripts were.
 
 **Size.** The crates' `src` and the Python package have 136,400 lines with their unit tests, where 0.4.0 had 123,500. The aim was to end no larger.
+
+## The outside check after the last fix
+
+All 75 stretches ran on e51ac919's code, 20 at once: 91,659 calls under 3,712 faults. 128 promises held, 13 broke, one was inconclusive, and 118 were not exercised. Promises 65, 66 and 204 broke only by those below.
+
+| promise | stretch | what it saw | verdict |
+| --- | --- | --- | --- |
+| 202 | `orders-directory` | Two commands did not name stopped nodes, after a restore. | **New:** [F510](bugs/F510-absent-node-is-unnamed-after-a-restore.md). |
+| 75 | `overtaking` | A part took 10.1 s, against 8, beside an early load of the whole. | Its leader called that node slow for 6 s of them. **Why is not traced.** |
+| 6 | `collapse-pair` | A healthy node waited 16.1 s, in 1 of 253 trials. | P5 and P6. |
+| 7 | `known` | With no etcd and no remembered peers, each rack read three copies. | P7b. |
+| 13 | `flood` | A load took 58.7 s, against 40. | Probably P13. Its logs were not read. |
+| 193 | `orders`, `orders-power` | A node kept its copy against a later eviction. | Keeping wins. One had loaded it while unplugged. The other was paused 0.4 s after a load at its start, and was sent another meanwhile. |
+| 32, 147 | `absences` | Exit 74, for a node that gave no answer. | As intended. |
+| 137 | `absences` | Commands succeed though the list of pins was damaged. | As intended: a spare has it. |
+| 229 | `backs` | A second `tag --back` moves nothing. | As intended. |

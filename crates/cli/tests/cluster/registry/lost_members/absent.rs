@@ -37,6 +37,26 @@ fn commands_name_an_absent_node_which_obeys_once_it_is_back_at_any_address() -> 
 }
 
 #[test]
+fn an_absent_node_is_named_though_the_registry_lost_its_mark_while_the_asked_agent_was_down() -> Result<()> {
+    // Node 2 sees it leave.
+    let cluster = Cluster::without_agents(with_etcd(&[3]))?;
+    cluster.start_agents([1, 2])?;
+    wait_until("both have joined", || [1, 2].into_iter().all(|node| is_connected(&cluster, node)))?;
+    let model = held_by(&cluster, &[1, 2])?;
+    stop(&cluster, 1)?;
+    wait_until("it is absent", || outcome(&cluster, 2, &["status"]).is_ok_and(|it| it.1.contains("absent")))?;
+    let key = format!("/chainload/recent/rack-0/node-0-1\t{}", flag(&cluster, 1, "--advertise"));
+    etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode(key)}))?;
+    let _agent = start_with(&cluster, 0, &[])?;
+    wait_until("it has joined", || is_connected(&cluster, 0))?;
+    let (_, said) = outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
+    chainload_abilities::known_bug("F510", "not named", || {
+        assert!(said.contains("node-0-1"), "not named: {said}")
+    });
+    Ok(())
+}
+
+#[test]
 fn a_script_that_forgets_a_removed_node_succeeds_and_changes_nothing() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let forget = || outcome(&cluster, 0, &["forget", "--nodes=node-1-0"]);
